@@ -24,11 +24,13 @@ type LimitsPatch struct {
 type LimitVM struct {
 	VM VMID `json:"vm"`
 	LimitsPatch
+	Mark    *string `json:"mark,omitempty" doc:"Up to 100 bytes of text that the VM then shows as limits_mark, by which a program knows its own limits. Default: the mark stays."`
+	IfMatch string  `json:"if_match,omitempty" doc:"The VM's etag. The change is refused if the VM has changed since."`
 }
 
 // LimitVM changes a VM's limits with no restart. Its host follows within about a second of the answer. Operators only.
 func (t *TenantClient) LimitVM(ctx context.Context, vm VMID, patch LimitsPatch, opts ...WriteOption) (*Change, error) {
-	return t.Change(ctx, []Edit{{LimitVM: &LimitVM{vm, patch}}}, opts...)
+	return t.Change(ctx, []Edit{{LimitVM: &LimitVM{VM: vm, LimitsPatch: patch}}}, opts...)
 }
 
 // DefaultLimits reads those of every VM that has none of its own. Operators only.

@@ -56,6 +56,7 @@ type VM struct {
 	ResizePending   bool              `json:"resize_pending,omitempty" doc:"Its guest may still run with its former CPUs and memory."`
 	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no disk, or until a host has fetched the image whose size it takes."`
 	Limits          Limits            `json:"limits" doc:"Only an operator can change them."`
+	LimitsMark      string            `json:"limits_mark,omitempty" doc:"What the program that keeps its limits has left with them."`
 	Image           ImageID           `json:"image,omitempty"`
 	Rescue          *Rescue           `json:"rescue,omitempty" doc:"Present while it is to boot a rescue system in place of its own disk."`
 	FromSnapshot    SnapshotID        `json:"from_snapshot,omitempty" doc:"The one that it was created from, in place of an image. It may have been deleted since."`

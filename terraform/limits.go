@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strconv"
-	"sync"
+	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -23,6 +21,9 @@ type vmLimits struct {
 	Bandwidth types.Int64  `tfsdk:"bandwidth_mbit"`
 	DiskIOPS  types.Int64  `tfsdk:"disk_iops"`
 	DiskMiB   types.Int64  `tfsdk:"disk_mib_per_second"`
+	// KeeperID is null in the state of an earlier release.
+	KeeperID  types.String `tfsdk:"keeper_id"`
+	TakenOver types.Bool   `tfsdk:"taken_over"`
 }
 
 func (*vmLimits) schema() schema.Schema {
@@ -34,6 +35,9 @@ func (*vmLimits) schema() schema.Schema {
 			"vm": schema.StringAttribute{Required: true, Description: "An id or a name."},
 
 			"bandwidth_mbit": limit, "disk_iops": limit, "disk_mib_per_second": limit,
+
+			"keeper_id":  schema.StringAttribute{Computed: true, Description: "A word that it leaves with the VM's limits, and that tells them from another resource's."},
+			"taken_over": schema.BoolAttribute{Computed: true, Description: "Set while another resource has last written the VM's limits. An update takes them back."},
 		},
 	}
 }
@@ -44,6 +48,7 @@ func (l *vmLimits) limits() []*types.Int64 {
 
 // plan replaces the resource if it is for another VM, so that no write spans two.
 func (l *vmLimits) plan(ctx context.Context, p *planning, was *vmLimits) error {
+	l.TakenOver = types.BoolNull()
 	given := slices.DeleteFunc(l.limits(), (*types.Int64).IsNull)
 	switch {
 	case len(given) == 0 || slices.ContainsFunc(given, func(n *types.Int64) bool { return !n.IsUnknown() && n.ValueInt64() < 1 }):
@@ -64,10 +69,12 @@ func (l *vmLimits) plan(ctx context.Context, p *planning, was *vmLimits) error {
 	if p.replaceIf(moves, "id"); moves {
 		l.ID = types.StringUnknown()
 	}
+	l.KeeperID = was.KeeperID
 	return nil
 }
 
 func (l *vmLimits) create(ctx context.Context, c *call) error {
+	l.KeeperID = types.StringValue(drawnWord())
 	err := l.update(ctx, c, new(vmLimits))
 	if !mayBeMade(err) {
 		l.ID = types.StringUnknown()
@@ -87,6 +94,11 @@ func (l *vmLimits) read(ctx context.Context, c *call) error {
 			return err
 		}
 	}
+	if imported := l.VM.IsNull(); imported {
+		keeper, _ := cutLimitsMark(held)
+		l.KeeperID = types.StringValue(cmp.Or(keeper, drawnWord()))
+	}
+	l.TakenOver = trueOrNull(l.isTakenOver(held))
 	if !names(l.VM.ValueString(), held.ID, held.Name) { // If the name has passed on, the plan then shows that the limits follow it.
 		l.VM = l.ID
 	}
@@ -97,12 +109,10 @@ func (l *vmLimits) read(ctx context.Context, c *call) error {
 			*limit = types.Int64Value(int64(n))
 		}
 	}
-	return c.limitsGiven.forget(held.ID)
+	return nil
 }
 
 func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
-	c.limitsGiven.Lock()
-	defer c.limitsGiven.Unlock()
 	held, err := c.VM(ctx, client.VMID(cmp.Or(l.ID.ValueString(), l.VM.ValueString())))
 	if err != nil {
 		return err
@@ -111,17 +121,22 @@ func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
 		return fmt.Errorf("the VM that was called %s is now called %s, which the plan did not show: plan again, with a refresh", l.VM.ValueString(), held.Name)
 	}
 	l.ID = types.StringValue(string(held.ID))
-	if err := l.change(ctx, c, l.patch(was)); err != nil {
-		return err
+	patch := l.patch(was)
+	if was.TakenOver.ValueBool() { // Its limits may be as wanted, and it must still leave its mark.
+		patch = l.patch(&vmLimits{Bandwidth: unlike(was.Bandwidth), DiskIOPS: unlike(was.DiskIOPS), DiskMiB: unlike(was.DiskMiB)})
 	}
-	return c.limitsGiven.note(held.ID, l)
-}
-
-func (l *vmLimits) change(ctx context.Context, c *call, patch client.LimitsPatch) error {
 	if patch == (client.LimitsPatch{}) {
 		return nil
 	}
-	return c.change(ctx, client.Edit{LimitVM: &client.LimitVM{VM: client.VMID(l.ID.ValueString()), LimitsPatch: patch}})
+	return c.change(ctx, client.Edit{LimitVM: &client.LimitVM{VM: held.ID, LimitsPatch: patch, Mark: new(l.mark())}})
+}
+
+// unlike stands in for a limit, so that a patch has it even if it stays the same.
+func unlike(limit types.Int64) types.Int64 {
+	if limit.IsNull() {
+		return limit
+	}
+	return types.Int64Unknown()
 }
 
 func (l *vmLimits) patch(was *vmLimits) client.LimitsPatch {
@@ -134,49 +149,59 @@ func (l *vmLimits) patch(was *vmLimits) client.LimitsPatch {
 	return client.LimitsPatch{BandwidthMbit: changed(l.Bandwidth, was.Bandwidth), DiskIOPS: changed(l.DiskIOPS, was.DiskIOPS), DiskMiBPerSecond: changed(l.DiskMiB, was.DiskMiB)}
 }
 
-// delete gives the VM the defaults again. It spares the limits that its successor has given the VM already, as under create_before_destroy.
+// delete gives the VM the defaults again. It spares the limits that another resource has given the VM since, as a successor does under create_before_destroy.
 func (l *vmLimits) delete(ctx context.Context, c *call) error {
-	c.limitsGiven.Lock()
-	defer c.limitsGiven.Unlock()
-	ending := *l
-	for i, limit := range ending.limits() {
-		if c.limitsGiven.has(client.VMID(l.ID.ValueString()), i) {
-			*limit = types.Int64Null()
+	for {
+		held, err := c.VM(ctx, client.VMID(l.ID.ValueString()))
+		if err != nil {
+			return err
+		}
+		ending, edit := *l, client.LimitVM{VM: held.ID, IfMatch: held.ETag, Mark: new("")}
+		if _, given := cutLimitsMark(held); l.isTakenOver(held) {
+			edit.Mark = nil
+			for i, limit := range ending.limits() {
+				if slices.Contains(given, limitNames[i]) {
+					*limit = types.Int64Null()
+				}
+			}
+		}
+		if edit.LimitsPatch = new(vmLimits).patch(&ending); edit.LimitsPatch == (client.LimitsPatch{}) {
+			return nil
+		}
+		if err := c.change(ctx, client.Edit{LimitVM: &edit}); client.CodeOf(err) != client.CodeStale {
+			return err
 		}
 	}
-	return l.change(ctx, c, new(vmLimits).patch(&ending))
 }
 
-// limitsGiven has an empty file for each limit that this run has given a VM, by its index in vmLimits.limits.
-// The lock keeps one resource from giving a limit while another resets it.
-type limitsGiven struct {
-	runFolder
-	sync.Mutex
-}
+// limitNames are in the order of vmLimits.limits.
+var limitNames = []string{"bandwidth_mbit", "disk_iops", "disk_mib_per_second"}
 
-func (g *limitsGiven) fileOf(target client.VMID, limit int) string {
-	return g.file(string(target)) + strconv.Itoa(limit)
-}
+// keeperPrefix and the resource's own word begin its mark.
+const keeperPrefix = "terraform-"
 
-func (g *limitsGiven) note(target client.VMID, l *vmLimits) (err error) {
+// mark records in the cluster which resource has last written a VM's limits, and which of them it gives.
+func (l *vmLimits) mark() string {
+	words := []string{keeperPrefix + l.KeeperID.ValueString()}
 	for i, limit := range l.limits() {
 		if !limit.IsNull() {
-			err = errors.Join(err, g.write(g.fileOf(target, i), nil))
+			words = append(words, limitNames[i])
 		}
 	}
-	return err
+	return strings.Join(words, " ")
 }
 
-func (g *limitsGiven) has(target client.VMID, limit int) bool {
-	_, err := os.Stat(g.fileOf(target, limit))
-	return err == nil
-}
-
-// forget takes back what an earlier apply of the same run has noted, as under `tofu test`.
-func (g *limitsGiven) forget(target client.VMID) error {
-	files, err := g.filesWithPrefix(g.file(string(target)))
-	for _, file := range files {
-		err = errors.Join(err, os.RemoveAll(file))
+// cutLimitsMark finds no limits in a mark that no resource has left.
+func cutLimitsMark(held *client.VM) (keeper string, given []string) {
+	mark, isResources := strings.CutPrefix(held.LimitsMark, keeperPrefix)
+	if !isResources {
+		return "", nil
 	}
-	return err
+	words := strings.Split(mark, " ")
+	return words[0], words[1:]
+}
+
+func (l *vmLimits) isTakenOver(held *client.VM) bool {
+	keeper, given := cutLimitsMark(held)
+	return given != nil && keeper != l.KeeperID.ValueString()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -119,4 +120,37 @@ func TestALimitThatWasSetByHandGoesOnlyOnceAPlanHasShownIt(t *testing.T) {
 		t.Errorf("the limits are %+v", got)
 	}
 	w.apply(fmt.Sprintf(config, ""), "bandwidth_mbit = 10 -> null")
+}
+
+func TestDeposedLimitsSpareTheirSuccessorsInALaterRun(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	defaults := w.vm("db").Limits
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n %s" + createFirst + "\n}"
+	w.apply(fmt.Sprintf(config, "bandwidth_mbit = 10\n disk_iops = 70"))
+	// Terraform destroys a deposed object only after all that depends on its successor.
+	next := fmt.Sprintf(config, "bandwidth_mbit = 20")
+	w.fails("apply -replace=palisade_vm_limits.l", next+strings.Replace(stop, "{", "{\n depends_on = [palisade_vm_limits.l]", 1))
+	w.write(next)
+	w.says(w.tofu("plan", "-refresh=false", "-out=saved"), "deposed")
+	w.tofu("apply", "saved")
+	if got := w.vm("db").Limits; got.BandwidthMbit != 20 || got.DiskIOPS != defaults.DiskIOPS {
+		t.Errorf("the limits are %+v", got)
+	}
+}
+
+func TestLimitsAreTakenBackFromAResourceThatNoStateHas(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	defaults := w.vm("db").Limits
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n disk_iops = 70" + createFirst + "\n}"
+	w.apply(config)
+	w.unsaved(func() { w.tofu("apply", "-replace=palisade_vm_limits.l") })
+	w.apply(config, "taken_over")
+	w.tofu("state", "rm", "palisade_vm_limits.l")
+	w.tofu("import", "palisade_vm_limits.l", "db")
+	w.tofu("destroy")
+	if got := w.vm("db"); got.Limits != defaults || got.LimitsMark != "" {
+		t.Errorf("the VM is %+v", got)
+	}
 }

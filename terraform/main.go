@@ -85,7 +85,6 @@ type connection struct {
 	planLog             planLog
 	// policyMembers says, by a group's id, whether a policy has its members. Only refreshes use it.
 	policyMembers sync.Map
-	limitsGiven   limitsGiven
 	replacements  replacements
 	retirements   retirements
 }
@@ -118,9 +117,9 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	made := &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
-		limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")}, outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
-		planLog:      planLog{runFolder: runFolderOf(identity, "plan")},
-		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{vmMarks{runFolderOf(identity, "retirement")}},
+		outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
+		planLog:       planLog{runFolder: runFolderOf(identity, "plan")},
+		replacements:  replacements{runFolderOf(identity, "replacement")}, retirements: retirements{vmMarks{runFolderOf(identity, "retirement")}},
 	}
 	return made, made.readClock(ctx)
 }

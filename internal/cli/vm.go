@@ -233,6 +233,9 @@ func vmShow() *cobra.Command {
 				t.Row("rescue disk", diskSize(v.Rescue.DiskMiB))
 			}
 			drawLimits(t, v.Limits, v.Image != "" || v.FromSnapshot != "")
+			if v.LimitsMark != "" {
+				t.Row("limits kept by", v.LimitsMark)
+			}
 			t.Row("labels", labelText(v.Labels))
 			drawPlacement(t, v)
 			if v.Host != "" {

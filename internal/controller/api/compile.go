@@ -142,7 +142,8 @@ func (c *compiler) compileVMEdit(e *client.Edit, out *state.Edit) (err error) {
 		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
 		out.MoveVM.Host, err = c.host(e.MoveVM.Host)
 	case e.LimitVM != nil:
-		out.LimitVM = &state.LimitVM{VM: vmRef(e.LimitVM.VM), Limits: compileLimits(e.LimitVM.LimitsPatch)}
+		out.LimitVM = &state.LimitVM{VM: vmRef(e.LimitVM.VM), Limits: compileLimits(e.LimitVM.LimitsPatch), Mark: e.LimitVM.Mark}
+		out.IfVersion, err = parseETag(withoutVMMark(e.LimitVM.IfMatch))
 	case e.StartVM != "":
 		out.StartVM = new(vmRef(e.StartVM))
 	case e.StopVM != "":

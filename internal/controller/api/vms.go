@@ -167,7 +167,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, DiskMiB: v.DiskMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
 		Zone: st.ZoneOf(v), ZoneRequired: v.Zone != "", SpreadGroup: v.Spread.Group, SpreadOver: client.SpreadOver(v.Spread.Over()),
 		Created: st.Calendar().Date(v.Created).Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v), Suspended: v.Suspended, Rescue: presentRescue(v.Rescue),
-		Limits: presentLimits(st.LimitsOf(v)), NotYetRun: !v.HasRun, DiskLost: v.DiskLost, ResizePending: v.Held != state.Size{} && v.Held != v.Size,
+		Limits: presentLimits(st.LimitsOf(v)), LimitsMark: v.LimitsMark, NotYetRun: !v.HasRun, DiskLost: v.DiskLost, ResizePending: v.Held != state.Size{} && v.Held != v.Size,
 	}
 	if seen.Sighting.Ago > 0 {
 		out.HeardAgoMS = new(seen.Sighting.Ago.Milliseconds())

@@ -6,9 +6,16 @@ import "cmp"
 type LimitVM struct {
 	VM     VMRef       `cbor:"1,keyasint"`
 	Limits LimitsPatch `cbor:"2,keyasint"`
+	// Mark, unless nil, becomes the VM's LimitsMark.
+	Mark *string `cbor:"1121,keyasint,omitzero"`
 }
 
-func (l *LimitVM) check() *Error { return cmp.Or(l.VM.check(), l.Limits.check()) }
+// maxLimitsMark is in bytes.
+const maxLimitsMark = 100
+
+func (l *LimitVM) check() *Error {
+	return cmp.Or(l.VM.check(), l.Limits.check(), checkText("mark", l.Mark))
+}
 
 func (*LimitVM) weigh(*scale) {}
 
@@ -20,8 +27,11 @@ func (l *LimitVM) apply(ed *editor) *Error {
 		return err
 	}
 	v, err := ed.editVM(l.VM)
-	if err == nil {
-		l.Limits.applyTo(&v.Limits)
+	if err != nil {
+		return err
+	}
+	if l.Limits.applyTo(&v.Limits); l.Mark != nil {
+		v.LimitsMark, err = cleanText("mark", *l.Mark, maxLimitsMark)
 	}
 	return err
 }

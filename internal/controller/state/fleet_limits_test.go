@@ -26,6 +26,11 @@ func TestLimitsReachTheHostWithNoRestart(t *testing.T) {
 	told(vm.Limits{Bandwidth: 2000, DiskIOPS: 50, DiskMiB: 7})
 	f.change(limit(LimitsPatch{Bandwidth: new(0), DiskMiB: new(9)}))
 	told(vm.Limits{Bandwidth: 100, DiskIOPS: 50, DiskMiB: 9})
+	for _, mark := range []*string{new(" mine "), nil} {
+		f.change(Edit{LimitVM: &LimitVM{VM: VMRef{Name: "db"}, Limits: LimitsPatch{DiskMiB: new(9)}, Mark: mark}})
+		f.State = reload(t, f.State)
+		equal(t, "the mark", f.vm("db").LimitsMark, "mine")
+	}
 	for _, bad := range []LimitsPatch{{}, {Bandwidth: new(-1)}, {DiskIOPS: new(1 << 32)}} {
 		f.refused(f.edits(limit(bad)), CodeInvalid)
 		f.refused(Command{DefaultLimits: &bad}, CodeInvalid)

@@ -189,6 +189,7 @@ func (v *VM) pack(p *packer) {
 	packNumber(p, &v.Limits.Bandwidth)
 	packNumber(p, &v.Limits.DiskIOPS)
 	packNumber(p, &v.Limits.DiskMiB)
+	packText(p, &v.LimitsMark)
 	if packOptional(p, &v.Rescue) {
 		v.Rescue.pack(p)
 	}

@@ -106,6 +106,7 @@ func (s *State) vmValues(v *VM) values {
 	out["disk_transfer"] = v.Transfer.String()
 	v.Rescue.addValues(out)
 	out.limits(v.Limits)
+	out["limits_mark"] = v.LimitsMark
 	out.flag(ValuePinned, v.Pinned)
 	out.flag("suspended", v.Suspended)
 	out.number("cpus", v.Size.CPUs)

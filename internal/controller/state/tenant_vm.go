@@ -78,6 +78,8 @@ type VM struct {
 
 	// Limits are those that the operator has given it. See LimitsOf.
 	Limits vm.Limits `cbor:"520,keyasint,omitzero"`
+	// LimitsMark is left by the program that keeps its Limits, and means nothing to the cluster.
+	LimitsMark string `cbor:"1121,keyasint,omitempty"`
 	// Rescue, unless nil, is what it boots in place of Disk.
 	Rescue  *Rescue         `cbor:"410,keyasint,omitempty"`
 	Console *ConsoleSession `cbor:"411,keyasint,omitempty"`
@@ -112,7 +114,7 @@ func (v *VM) groups() []id.Group {
 
 func sameVM(a, b *VM) bool {
 	return sameSpec(a, b) && samePlace(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
-		a.Floating == b.Floating && a.Suspended == b.Suspended && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
+		a.LimitsMark == b.LimitsMark && a.Floating == b.Floating && a.Suspended == b.Suspended && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
 }
 
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.
