@@ -32,18 +32,20 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// startGuestCluster starts a host of real guests, with the image tiny and a place for snapshots.
+// startGuestCluster starts two hosts of real guests, with the image tiny and a place for snapshots.
 func startGuestCluster(t *testing.T) *local.Cluster {
 	if imagePath == "" {
 		t.Skip("it boots a guest: run make test-qemu")
 	}
 	cluster, err := local.Start(t.Context(), local.Config{
-		Dir: t.TempDir(), Binary: programPath, Voters: 1, Hosts: 1, Pool: "10.64.0.0/24", Kernel: true, AgentArgs: []string{"--vms", "qemu"}, Snapshots: true,
+		Dir: t.TempDir(), Binary: programPath, Voters: 1, Hosts: 2, Pool: "10.64.0.0/24", Kernel: true, AgentArgs: []string{"--vms", "qemu"}, Snapshots: true,
 	})
 	check(t, err)
 	t.Cleanup(func() {
 		check(t, cluster.Stop())
-		check(t, syscall.Unmount(filepath.Join(cluster.Hosts[0].Dir, "qemu"), syscall.MNT_DETACH)) // The store's seal outlasts its agent.
+		for _, h := range cluster.Hosts {
+			check(t, syscall.Unmount(filepath.Join(h.Dir, "qemu"), syscall.MNT_DETACH)) // The store's seal outlasts its agent.
+		}
 	})
 	listener := apitest.Must(net.Listen("tcp", netip.AddrPortFrom(namespace.HubAddr(200), 0).String()))
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, imagePath) })}
@@ -119,4 +121,13 @@ func TestAGuestIsTypedAtSavedAndRestoredInABrowser(t *testing.T) {
 	b.fill("confirmation", "before")
 	b.finish("Delete", "Done")
 	b.see("main", "has no snapshots")
+
+	acme := cluster.Client.Tenant("acme")
+	apitest.Must(acme.Change(ctx, []client.Edit{{MoveVM: &client.MoveVM{VM: "db", DiscardDisk: true}}}))
+	b.click("VMs")
+	b.click("db")
+	b.see("main", "its data is gone")
+	b.click("Blank disk")
+	b.finish("Blank disk", "Enforced")
+	want(t, "that its disk is lost", apitest.Must(acme.VM(ctx, "db")).DiskLost, false)
 }

@@ -256,9 +256,11 @@ func TestAVMWhoseDataIsDiscardedStaysOffUntilItsOwnerActs(t *testing.T) {
 	} {
 		f := snapshotFixture(t)
 		f.takeSnapshot("nightly")
-		from := f.vm("db").Host
-		f.lose(from)
-		drain := f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}}).Version
+		old := f.disk("db")
+		f.lose(old.Host)
+		result := f.must(Command{DrainHost: &DrainHost{Host: old.Host, LoseDisks: true}})
+		drain, told := result.Version, result.Records[slices.IndexFunc(result.Records, func(r Record) bool { return r.VMs != nil })]
+		equal(t, "what the trail says of the disk", *told.VMs[0].Disk, DiskChange{Erased: old.ID, Kept: true})
 		f.clear(f.tenant)
 		f.State = reload(t, f.State)
 		equal(t, "it boots", f.survey(f.vm("db").Host), false)
