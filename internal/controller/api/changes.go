@@ -105,7 +105,7 @@ func (s *Server) compileChange(ctx context.Context, change *state.Change, edits 
 		return nil, fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", state.MaxEdits, len(edits))
 	}
 	c := callerOf(ctx)
-	change.Tenant, change.BoundText = c.tenant, true
+	change.Tenant = c.tenant
 	change.Edits = make([]state.Edit, 0, len(edits))
 	comp := compiler{host: func(ref client.HostID) (id.Host, error) { return s.hostForPlacement(ctx, ref) }}
 	origins := make([]origin, 0, len(edits))

@@ -198,7 +198,7 @@ func (s *Server) importKeptDisk(ctx context.Context, in *struct {
 
 func importChange(c *caller, in *Editing, edit *state.ImportDisk) (*state.Change, error) {
 	version, err := parseETag(withoutVMMark(in.IfMatch))
-	return &state.Change{Tenant: c.tenant, Edits: []state.Edit{{ImportDisk: edit, IfVersion: version}}, BoundText: true}, err
+	return &state.Change{Tenant: c.tenant, Edits: []state.Edit{{ImportDisk: edit, IfVersion: version}}}, err
 }
 
 func (s *Server) commitImport(ctx context.Context, in *Editing, edit *state.ImportDisk) (*reply[client.Change], error) {

@@ -69,7 +69,7 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	ed := &w.editor
 	w.draft, w.room.tenants[0] = *w.newDraft(), tenantOps{c.Tenant, w.room.ops[:0]}
 	w.draft.groups.diffs, w.draft.vms.diffs, w.draft.outcome.ops = w.room.groups[:0], w.room.vms[:0], w.room.tenants[:]
-	*ed = editor{draft: &w.draft, tenant: t, operator: w.actor.Role == RoleOperator, scope: w.actor.Scope, quarantines: t.Quarantines, whole: c.WholePolicy, boundText: c.BoundText}
+	*ed = editor{draft: &w.draft, tenant: t, operator: w.actor.Role == RoleOperator, scope: w.actor.Scope, quarantines: t.Quarantines, whole: c.WholePolicy}
 	for i := range c.Edits {
 		if err := ed.apply(&c.Edits[i]); err != nil {
 			err.Edit = i + 1

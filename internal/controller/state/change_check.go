@@ -135,9 +135,7 @@ func (ed *editor) checkQuotas() *Error {
 		check(was.Blocks, now.Blocks, quotas.BlockLimit(), "tenant", ed.tenant.Name, "blocks")
 		check(was.OperatorBlocks, now.OperatorBlocks, MaxBlocks, "tenant", ed.tenant.Name, "blocks of the operator's")
 	}
-	if ed.boundText {
-		check(was.TextMiB(), now.TextMiB(), quotas.TextLimit(), "tenant", ed.tenant.Name, "MiB of labels, SSH keys and user data")
-	}
+	check(was.TextMiB(), now.TextMiB(), quotas.TextLimit(), "tenant", ed.tenant.Name, "MiB of labels, SSH keys and user data")
 	return refusal
 }
 

@@ -52,14 +52,14 @@ type Command struct {
 	// Digest is a hash of the request as the client sent it. The command would
 	// not do: what a request compiles to can differ from one attempt to the next.
 	Digest uint64 `cbor:"26,keyasint,omitempty"`
-	// QueryDigest, unless zero, is a hash of what the request's query asks. Release 0.3.0 left that out of Digest.
+	// QueryDigest, unless zero, is a hash of what the request's query asks. Digest leaves that out.
 	QueryDigest uint64 `cbor:"160,keyasint,omitempty"`
 	// SentAfter, if set, is a version that the client had seen when it sent this
 	// attempt. The attempt does not run if a later answer to its key may have been forgotten.
 	SentAfter *id.Version `cbor:"27,keyasint,omitempty"`
 	// Replans says that the submitter meets a version mismatch with another command under the same key.
 	Replans bool `cbor:"28,keyasint,omitempty"`
-	// Revision, unless zero, is raised to before Rollout applies. It comes with each controller's first command.
+	// Revision comes with each controller's first command. If the state's is earlier, the upgrade is finished before Rollout applies.
 	Revision revision.Number `cbor:"42,keyasint,omitempty"`
 
 	// Controllers issue these themselves, with no actor.

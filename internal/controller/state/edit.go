@@ -18,8 +18,6 @@ type Change struct {
 	IgnoreMembers bool `cbor:"80,keyasint,omitempty"`
 	// WholePolicy lifts MaxEdits and MaxRulesPerChange, for a policy file whose size the submitter has held to the quota.
 	WholePolicy bool `cbor:"4,keyasint,omitempty"`
-	// BoundText holds the change to the quota of text. Those logged before 0.3.0 lack it, and must apply as they did.
-	BoundText bool `cbor:"5,keyasint,omitempty"`
 }
 
 // GroupRef names a group by id or, if the id is zero, by the name that it has

@@ -27,7 +27,6 @@ type editor struct {
 	rulesRead          int
 	rulesMerged        int             // see editSets
 	whole              bool            // see Change.WholePolicy
-	boundText          bool            // see Change.BoundText
 	ifVersion          id.Version      // of the edit in hand
 	ifTaken            *Date           // likewise
 	ifQuarantine       *SeenQuarantine // likewise

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -92,7 +91,7 @@ func (s Store) heard(status vm.StoreStatus) Store {
 const maxStoreMiB = 1 << 40
 
 func (s *State) noteChangesStore(h *host, n *HostNote) bool {
-	return s.holds(revision.DiskRecords) && (n.Kind != 0 && n.Kind != h.Kind || h.Store.heard(n.Store) != h.Store)
+	return n.Kind != 0 && n.Kind != h.Kind || h.Store.heard(n.Store) != h.Store
 }
 
 func (w *write) noteStore(h *host, n *HostNote) {
@@ -137,7 +136,7 @@ func (s *State) checkStoreIsFree(store id.Store, name string) *Error {
 // A host that has VMs keeps the store that holds their disks, since the new one may only lie beneath a missing mount.
 func (w *write) enrolStore(h *host, store id.Store) {
 	switch {
-	case !w.holds(revision.DiskRecords) || h.Store.ID != 0 && h.VMs > 0:
+	case h.Store.ID != 0 && h.VMs > 0:
 	case store == 0:
 		h.Store.Adopt = vm.AdoptEarlier
 		w.reassign(h)

@@ -12,9 +12,9 @@ import (
 // Children says what becomes of the tokens that a revoked token made, and of those that they made.
 type Children uint8
 
-// Releases before 0.3.0 logged the zero value, which also skips the check that the actor lasts as long as the token.
+// Unless a command says otherwise, they go with it.
 const (
-	RevokeChildren Children = iota + 1
+	RevokeChildren Children = iota
 	KeepChildren
 )
 
@@ -38,7 +38,7 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 	if t == nil || !w.actor.reaches(t.Tenant) {
 		return refuse(CodeNotFound, "token", "there is no token %s", c.Token)
 	}
-	if own := w.actor.Expires; c.Children != 0 && own != 0 && (t.Expires == 0 || t.Expires > own) && (!t.Independent || t.Parent != w.actor.ID) {
+	if own := w.actor.Expires; own != 0 && (t.Expires == 0 || t.Expires > own) && (!t.Independent || t.Parent != w.actor.ID) {
 		return refuse(CodeForbidden, "token", "%s lasts longer than the token that you are using, which therefore cannot revoke it", t.ID)
 	}
 	gone := []*Token{t}
@@ -77,9 +77,7 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 	}
 	for _, t := range gone {
 		w.dropToken(w.Token(t.ID)) // it may have been stored again, with another parent
-		if c.Children != 0 {
-			w.result.Revoked = append(w.result.Revoked, Revoked{ID: t.ID, Name: t.Name})
-		}
+		w.result.Revoked = append(w.result.Revoked, Revoked{ID: t.ID, Name: t.Name})
 	}
 	w.passOnIndependent(gone)
 	if keeps {

@@ -36,5 +36,3 @@ func (w *write) followLeases() {
 		w.followLease(w.editHost(h))
 	}
 }
-
-func (s *State) holds(n revision.Number) bool { return s.ledger.Revision() >= n }

@@ -76,7 +76,6 @@ func (c *Change) pack(p *packer) {
 	packNumber(p, &c.Tenant)
 	packNumber(p, &c.IfPolicy)
 	p.flag(&c.WholePolicy)
-	p.flag(&c.BoundText)
 	for i := range packList(p, &c.Edits) {
 		c.Edits[i].pack(p)
 	}

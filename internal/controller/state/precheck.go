@@ -16,7 +16,7 @@ import (
 const maxWholePolicy = 15 << 20
 
 // Check makes the checks that need no state, so that what fails them takes no room in the log.
-// Apply does not call it, and so it may refuse what earlier releases logged.
+// Apply does not call it, so a patch release may make it stricter.
 func (c *Command) Check() *Error {
 	switch {
 	case c.Change != nil:

@@ -17,7 +17,7 @@ const (
 
 // receipts remembers idempotency keys. Each is recent for a while, whoever sends others and however
 // long their answers are. It then joins its tenant's older ones. Room for those, and for the long answers of recent
-// keys, is made at the cost of the tenant that has most. Release 0.3.0 had only the older ones, and dropped the oldest.
+// keys, is made at the cost of the tenant that has most.
 type receipts struct {
 	*history // the older ones
 	recent   recentKeys

@@ -35,17 +35,6 @@ func doubtReleases(uses []Release) []Release {
 	return uses
 }
 
-func (s *State) digestAttachments(h *host) uint64 {
-	digest := mix(uint64(s.ledger.Epoch()))
-	for _, v := range s.vmsOn(h) {
-		if v.Floating != 0 {
-			attached := cmp.Or(s.FindFloating(v.Floating).Attached, h.UnboundAt) // An undated one may have left and come back.
-			digest += mix(mix(uint64(v.Floating)) ^ uint64(max(attached, v.Placed)))
-		}
-	}
-	return digest
-}
-
 func (s *State) doubted(a policy.Addr) bool {
 	return s.network.Doubts && s.FindFloating(a) != nil && s.FindFloating(a).Doubted
 }

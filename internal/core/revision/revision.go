@@ -20,8 +20,6 @@ const (
 	Release060 Number = 4
 
 	Current = Release060
-
-	DiskRecords = Release050
 )
 
 // UnmarshalCBOR refuses a later release's number, because the commands that follow would be misread.
