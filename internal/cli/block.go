@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/blocklist"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/maximum"
 )
 
 const blockHelp = `A block is an address or a network, such as 198.51.100.7 or 198.51.100.0/24, which denies all traffic with it, both ways.
@@ -135,7 +135,7 @@ func (s *Session) readBlocks(args []string) ([]client.Block, error) {
 		fmt.Fprintf(s.ErrOrStderr(), "passing over the IPv6 entries (%d), since VMs have only IPv4\n", list.IPv6)
 	}
 	if list.Abridged > 0 {
-		fmt.Fprintf(s.ErrOrStderr(), "cutting the long descriptions (%d) to %d bytes\n", list.Abridged, state.MaxTextLength)
+		fmt.Fprintf(s.ErrOrStderr(), "cutting the long descriptions (%d) to %d bytes\n", list.Abridged, maximum.TextLength)
 	}
 	switch empty, _ := s.Flags().GetBool("empty"); {
 	case empty && len(list.Blocks) > 0:

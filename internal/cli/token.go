@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
@@ -88,7 +88,7 @@ func (s *Session) tokens(me *client.Token) iter.Seq2[client.Token, error] {
 // findToken resolves a name among the tokens that `token list` shows. An id comes first, and
 // without --tenant needs no read, so that a token can be revoked while reads are being refused.
 func (s *Session) findToken(ref string) (client.TokenID, error) {
-	if _, isID := state.ParseTokenID(ref); isID && !s.Flags().Changed("tenant") {
+	if _, isID := id.ParseAPIToken(ref); isID && !s.Flags().Changed("tenant") {
 		return client.TokenID(ref), nil
 	}
 	me, err := s.Client.WhoAmI(s.Context())

@@ -15,7 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/maximum"
 )
 
 // List gathers blocks. After an error it holds only a part of the input.
@@ -106,13 +106,13 @@ func (l *List) add(entry, description string) error {
 
 // keep gives the description to those that have none.
 func (l *List) keep(blocks []client.Block, description string) error {
-	if len(l.Blocks)+len(blocks) > state.MaxBlocksListed {
-		return fmt.Errorf("the list has over %d entries, and a tenant can have %d blocks", state.MaxBlocksListed, state.MaxBlocks)
+	if len(l.Blocks)+len(blocks) > maximum.BlocksListed {
+		return fmt.Errorf("the list has over %d entries, and a tenant can have %d blocks", maximum.BlocksListed, maximum.Blocks)
 	}
 	for _, b := range blocks {
 		if description != "" && b.Description == nil {
-			b.Description = new(strings.ToValidUTF8(description[:min(len(description), state.MaxTextLength)], ""))
-			if len(description) > state.MaxTextLength {
+			b.Description = new(strings.ToValidUTF8(description[:min(len(description), maximum.TextLength)], ""))
+			if len(description) > maximum.TextLength {
 				l.Abridged++
 			}
 		}

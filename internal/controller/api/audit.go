@@ -267,7 +267,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 		}
 		f.keys, f.want.Address = append(f.keys, history.Address(a)), a.String()
 	}
-	if token, isID := state.ParseTokenID(in.Token); isID { // taken on trust, since the token may be revoked
+	if token, isID := id.ParseAPIToken(in.Token); isID { // taken on trust, since the token may be revoked
 		f.keys, f.token = slices.Insert(f.keys, 0, history.Token(token)), tokenID(token)
 	} else if in.Token != "" {
 		if err := s.checkTokenName(ctx, v, in.Token); err != nil {

@@ -8,12 +8,13 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestTheTrailHasOnlyTheServerOfAnImagesURL(t *testing.T) {
 	const address = "https://SECRET:SECRET@images.example/SECRET/a.qcow2?signature=SECRET#SECRET"
 	c := apitest.Start(t)
-	operator, _ := state.ParseTokenID(string(must(c.Operator.WhoAmI(t.Context())).ID))
+	operator, _ := id.ParseAPIToken(string(must(c.Operator.WhoAmI(t.Context())).ID))
 	added := must(c.Submit(t.Context(), &state.Command{Actor: operator, AddImage: &state.Image{Name: "new", URL: address, SHA256: [32]byte{1}}}))
 	if stored := fmt.Sprint(added.Records); strings.Contains(stored, "SECRET") {
 		t.Errorf("the history stores %s", stored)

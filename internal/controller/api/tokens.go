@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 const (
@@ -78,7 +79,7 @@ func nameTokens(tokens []state.Revoked) []client.RevokedToken {
 }
 
 func parseTokenID(text string) (state.TokenID, error) {
-	token, ok := state.ParseTokenID(text)
+	token, ok := id.ParseAPIToken(text)
 	if !ok {
 		// The text is not repeated, since it may be a secret.
 		return 0, fail(client.CodeNotFound, "token", "that is not a token's id: list the tokens to see their ids")

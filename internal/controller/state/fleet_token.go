@@ -232,7 +232,7 @@ func (w *write) createRootToken(c *RootToken) *Error {
 }
 
 func (w *write) mintToken(t Token) *Token {
-	t.ID = issue(w.State, &w.issued.Tokens, tokenBits, func(t TokenID) bool { return w.Token(t) != nil })
+	t.ID = issue(w.State, &w.issued.Tokens, id.APITokenBits, func(t TokenID) bool { return w.Token(t) != nil })
 	t.Created = w.at
 	w.storeToken(&t)
 	w.result.Token = t.ID

@@ -1,31 +1,12 @@
 package state
 
 import (
-	"fmt"
-	"strconv"
-	"strings"
-
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // TokenID names an API token or a join token. It is not secret.
-type TokenID uint64
-
-const tokenBits = 48
-
-func (t TokenID) String() string { return fmt.Sprintf("tok-%012x", uint64(t)) }
-
-// ParseTokenID reads what TokenID.String writes, in any letter case.
-func ParseTokenID(s string) (TokenID, bool) {
-	digits, ok := strings.CutPrefix(fold.Text(s), "tok-")
-	if !ok || len(digits) != tokenBits/4 {
-		return 0, false
-	}
-	n, err := strconv.ParseUint(digits, 16, tokenBits)
-	return TokenID(n), err == nil && n != 0
-}
+type TokenID = id.APIToken
 
 // RuleID is the id of a rule in a group. A rule that is removed and added again has the same id.
 func RuleID(g id.Group, r policy.Rule) id.Rule {

@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/palisade-cloud/palisade/internal/core/maximum"
 	"github.com/palisade-cloud/palisade/internal/core/seed"
 )
 
@@ -20,7 +21,7 @@ const (
 	MaxRulesPerGroup  = 1000 // each way
 	MaxGroupsPerVM    = 16   // the kernel filter has no room for more
 	MaxNameLength     = 63
-	MaxTextLength     = 255 // of a description, a label's value or an idempotency key
+	MaxTextLength     = maximum.TextLength
 	MaxLabels         = 32
 	MaxSSHKeys        = seed.MaxKeys
 	MaxSSHKeyLength   = seed.MaxKeyLength

@@ -27,7 +27,7 @@ func (s *fleet) Token(target TokenID) *Token { return s.tokens.Get(target) }
 // Tokens lists a tenant's tokens by id or, for id.Fleet, the operator and join tokens.
 func (s *fleet) Tokens(owner id.Tenant, cursor string, limit int) Page[*Token] {
 	tokens := s.tokensOf.Get(owner)
-	after, _ := ParseTokenID(cursor)
+	after, _ := id.ParseAPIToken(cursor)
 	return page(&tokens, after, limit, TokenID.String, func(_ TokenID, t *Token) (*Token, bool) { return t, true })
 }
 

@@ -213,7 +213,7 @@ func (s *State) Unreviewed() Unreviewed {
 
 // UnreviewedTokens lists, by id, the tokens that are suspended or whose maker is unknown.
 func (s *fleet) UnreviewedTokens(cursor string, limit int) Page[*Token] {
-	after, _ := ParseTokenID(cursor)
+	after, _ := id.ParseAPIToken(cursor)
 	return page(&s.unreviewed, after, limit, TokenID.String, func(_ TokenID, t *Token) (*Token, bool) { return t, true })
 }
 

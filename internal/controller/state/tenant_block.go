@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/maximum"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -14,10 +15,10 @@ import (
 // its list and lift nobody else's. Hosts are told only of the union.
 
 // MaxBlocks is how many blocks a tenant can have, and how many more the operator can give it.
-const MaxBlocks = 10_000
+const MaxBlocks = maximum.Blocks
 
 // MaxBlocksListed leaves one list room for repeats.
-const MaxBlocksListed = 2 * MaxBlocks
+const MaxBlocksListed = maximum.BlocksListed
 
 // BlockKey names one of a tenant's blocks.
 type BlockKey struct {

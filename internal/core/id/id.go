@@ -22,6 +22,8 @@ type (
 	Host uint32
 	// Rule is a hash of a rule's content and its group.
 	Rule uint64
+	// APIToken names an API token or a join token. It is not secret.
+	APIToken uint64
 
 	// Version numbers the commands of the replicated log.
 	Version uint64
@@ -35,8 +37,9 @@ type (
 
 // The widths of the identifiers that do not fill their Go type.
 const (
-	TenantBits = 24
-	VMBits     = 40
+	TenantBits   = 24
+	VMBits       = 40
+	APITokenBits = 48
 )
 
 const (
@@ -59,11 +62,12 @@ func VMFromMAC(m [6]byte) VM {
 	return VM(m[1])<<32 | VM(m[2])<<24 | VM(m[3])<<16 | VM(m[4])<<8 | VM(m[5])
 }
 
-func (t Tenant) String() string { return format("t-", uint64(t), TenantBits) }
-func (v VM) String() string     { return format("vm-", uint64(v), VMBits) }
-func (g Group) String() string  { return format("g-", uint64(g), 32) }
-func (h Host) String() string   { return format("h-", uint64(h), 32) }
-func (r Rule) String() string   { return format("r-", uint64(r), 64) }
+func (t Tenant) String() string   { return format("t-", uint64(t), TenantBits) }
+func (v VM) String() string       { return format("vm-", uint64(v), VMBits) }
+func (g Group) String() string    { return format("g-", uint64(g), 32) }
+func (h Host) String() string     { return format("h-", uint64(h), 32) }
+func (r Rule) String() string     { return format("r-", uint64(r), 64) }
+func (t APIToken) String() string { return format("tok-", uint64(t), APITokenBits) }
 
 // LogValue makes logs show the id as the API does.
 func (t Tenant) LogValue() slog.Value { return slog.StringValue(t.String()) }
@@ -88,6 +92,9 @@ func ParseHost(s string) (Host, bool) { return parse[Host]("h-", s, 32) }
 
 // ParseRule reads what Rule.String writes, in any letter case.
 func ParseRule(s string) (Rule, bool) { return parse[Rule]("r-", s, 64) }
+
+// ParseAPIToken reads what APIToken.String writes, in any letter case.
+func ParseAPIToken(s string) (APIToken, bool) { return parse[APIToken]("tok-", s, APITokenBits) }
 
 // format is on the path of every id in every answer, where package fmt showed in profiles.
 func format(prefix string, n uint64, bits int) string {

@@ -36,7 +36,7 @@ func newReader() *reader {
 	c := apitest.Start(noTest{})
 	tenant := c.NewTenant("acme")
 	owner, _ := id.ParseTenant(string(tenant.ID))
-	operator, _ := ParseTokenID(string(apitest.Must(c.Operator.CreateToken(context.Background(), client.TokenSpec{Role: client.RoleOperator})).ID))
+	operator, _ := id.ParseAPIToken(string(apitest.Must(c.Operator.CreateToken(context.Background(), client.TokenSpec{Role: client.RoleOperator})).ID))
 	must := func(command Command) {
 		command.Actor = operator
 		if err := apitest.Must(c.Submit(context.Background(), &command)).Err; err != nil {
