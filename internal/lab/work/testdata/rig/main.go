@@ -208,7 +208,7 @@ func (r *rig) tryExpiries() {
 	for hour := range 2 {
 		r.now += Time(time.Hour.Milliseconds())
 		measure(fmt.Sprint("expiry-", hour), func() int {
-			r.must(Command{Expire: new(ExpiryTurns).Next(r.State, r.now, func(*Block) bool { return true })})
+			r.must(Command{Expire: new(ExpiryTurns).Next(r.State, r.now)})
 			return window
 		})
 	}
