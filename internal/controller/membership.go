@@ -51,7 +51,7 @@ func (c *controller) trySeat(ctx context.Context, record state.Controller) error
 	if err := c.log.AddMember(brief, consensus.Member{ID: c.Node.ID, Addr: record.PeerAddr, Voter: c.Node.Voter}); err != nil {
 		return err
 	}
-	record.Bound = new(policy.OwnAddresses).Update(c.Now(), slices.Concat(record.Bound, c.recordedAddresses()))
+	record.Bound = new(policy.OwnAddresses).Update(c.Now(), slices.Concat(record.Bound, c.recordedAddresses(c.replica.State())))
 	// The record comes last. Until it replaces the one that enrolment made, the join shows as unfinished.
 	return c.putRecord(ctx, record)
 }
@@ -59,15 +59,14 @@ func (c *controller) trySeat(ctx context.Context, record state.Controller) error
 // followAddresses has the hosts bar each address that the machine gains, if the controller listens on all.
 func (c *controller) followAddresses(ctx context.Context, keeper *reachable.Keeper) {
 	var own policy.OwnAddresses
-	own.Update(c.Now(), c.recordedAddresses())
+	own.Update(c.Now(), c.recordedAddresses(c.replica.State()))
 	for pause.For(ctx, addressesEvery) == nil {
 		now, err := c.Record()
 		if err == nil {
 			now.Bound = own.Update(c.Now(), now.Bound)
 			if keeper != nil {
 				st := c.replica.State()
-				network, at := st.Ledger().Network()
-				keeper.Follow(reachable.View{Network: network, At: at, Enforced: st.EnforcedUpTo(id.Fleet), Own: now.Bound})
+				keeper.Follow(reachable.View{Recorded: c.recordedAddresses(st), At: st.Ledger().Version(), Enforced: st.EnforcedUpTo(id.Fleet), Own: now.Bound})
 			}
 			err = c.putRecord(ctx, now)
 		}
@@ -90,8 +89,8 @@ func (c *controller) openReachable(own []policy.Addr) *reachable.Keeper {
 }
 
 // recordedAddresses are this controller's further ones, as the cluster knows them. One that it lost while it was down lingers like any other.
-func (c *controller) recordedAddresses() []policy.Addr {
-	for _, record := range c.replica.State().Controllers() {
+func (c *controller) recordedAddresses(s *state.State) []policy.Addr {
+	for _, record := range s.Controllers() {
 		if record.Node == uint64(c.Node.ID) {
 			return record.Bound
 		}

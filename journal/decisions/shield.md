@@ -4,16 +4,37 @@
 
 | question | options, and why one was chosen |
 | --- | --- |
-| Whom to shut out | *Only the sources that VMs can have* would spare the operator. It is unsound: hosts in a private network often share a router's translated address, and a machine that is cut off does not hear of new NAT addresses or pools. So everybody is shut out, but for the management networks that the operator lists. That list is on the machine, since it must work with no cluster. |
+| Whom to shut out | *Only the sources that VMs can have* is unsound: hosts in a private network often share a router's translated address, and a machine that is cut off does not hear of new NAT addresses or pools. *Everybody but listed management networks* was built first, and had the two faults below. Now it is *whoever arrives with a TTL that a VM's packet can have*. The management list stays for far callers, on the machine, since it must work with no cluster. |
 | How the machine's own calls get their answers | The first trial used `ct state`. That has Linux track all of the machine's flows, which on a controller includes every host's datagrams, and a full table drops packets. A dynamic set, which only packets from a shut address fill, costs the other traffic one lookup. |
 | Who writes the rules | The agent could, but a controller has no privilege, and the rules must precede the network at a boot. So one small unit serves both, and follows a file. |
-| How a host learns of the confirmation | A field of the profile would send every profile again after each barrier. Each grant now carries the version up to which the fleet's changes are enforced. |
+| How a host learns of the confirmation | A field of the profile would send every profile again after each barrier. Each grant now carries the version up to which the fleet's changes are enforced, and one at which the state had the request's addresses as that host's. |
 | When an address shuts again | Never, while the machine has it. A restore forgets closures and confirms nothing for a while, which is just when the operator needs to log in. This made it unsafe to forget the addresses of a host that is declared off, so they now stay closed until its removal. |
 
-**What is left: `opening-outruns-report`.** A machine admits the closed networks whole, so that a failover address or a container's bridge works at once and in an outage. It therefore relies on a network's staying closed until it has reported its addresses there, and the operator can open one at any time. These were considered on paper:
+## Why the TTL
 
-- *Admit no network whole.* It is sound and simpler. But every new private address would then be shut in an outage, which can lock an operator out.
-- *Tie the whole networks to the lease, and open in two steps.* Hosts would first drop the network from their shields and acknowledge that, and VMs would get it only after that barrier. It needs the shield on the path of an acknowledgement, a word from the controllers that a private address is logged, and something in place of a lease for controllers.
-- *Refuse an opening while any machine is out of touch.* It leaves the race of a second or two, and a large fleet always has a dead host.
+The first shield shut out everybody, and so admitted the closed networks whole, or no failover address or container's bridge would have worked in an outage. It had two faults.
 
-The rules add two hooks to every host. Their cost on the packet path has not been measured.
+- **A leak, `opening-outruns-report`.** The operator could open a network that a machine still took for closed. An address that another machine had reported was trusted in the same way, and that closure can end unheard too.
+- **A lock-out.** A host whose only public address changed could not bind its tunnel, so it never reported the new one, and stayed shut for good unless the operator had listed a management network beforehand.
+
+Take a machine that is cut off and gains a private address. In one run the network is still closed and the operator must get in. In another it has been opened and a VM must not. The machine sees the same in both. So either every opening waits for every machine, even one that is off, or the two callers' packets must differ.
+
+| option | why not |
+| --- | --- |
+| Admit no network whole | It is sound, but makes the lock-out the rule. |
+| Announce an opening, and apply it once every machine's shield has let go of the network, perhaps with its lease | One dead machine would hold every opening. A machine that was declared off must trust nothing at its boot, which is a lock-out after a power cut. Forgetting a closure, a floating pool and a restore are openings too. It needs a channel back from the shield. |
+| Refuse an opening while any machine is out of touch | It leaves a race of a second or two, and a large fleet always has a dead host. |
+| Mark VMs' packets with a DSCP value or an option | Routers may clear those, and a cleared mark would admit the VM. |
+| **Cap VMs' TTL** | Chosen. Routers must lower it, translating or not, so every error is towards a drop. It is the idea of RFC 5082. |
+
+Only the first shield and the last option were built. The cap is 48. At 63 no usual guest would notice, but no Linux caller behind a router would get in. At 32 some paths across the Internet would be too long. At 48 a caller has 15 routers, and any other can raise its own TTL with no help from the machine.
+
+The shield now trusts no network. An address opens to low TTLs only once the state has it as this machine's own, and all hosts enforce that version. For that, a host also reports an address that a controller or a route has too, since such a bar can end while the host keeps the address.
+
+**What it costs.** A device that raises TTLs, or a transparent proxy, defeats the shield for the seconds or the outage that it is needed, so that is now an assumption. The first shield did not need it for public addresses. A host of 0.5.0 caps nothing, so the shield holds only once every host is upgraded. A far caller, or a peer that sends with a TTL of 1, waits at a new private address too.
+
+**Measured** on a trial cluster with the kernel filter. A far caller got in 2.8 s after the address was added, a near one at once, and VMs that sent with a TTL of 255 never did. That held in an outage, through a container's published port, and while a host that was cut off missed an opening.
+
+**A damaged list** used to leave a machine with no table after a flush or a boot, and the next agent then admitted every address that it found. Now it admits none, which locks nobody out.
+
+The rules add two hooks to every host, and the cap adds three calls to each packet for the outside. Their cost has not been measured.

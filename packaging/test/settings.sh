@@ -36,9 +36,9 @@ palisade tenant create acme
 palisade -t acme vm create web
 palisade backup palisade.backup
 
-# A new address takes calls once VMs are barred from it. Without a quorum they cannot be, and only a management network gets in.
+# A new address takes calls once VMs are barred from it. Without a quorum they cannot be, and only a management network gets in, or a TTL that no VM can have.
 gain() { ssh "$1" ip address add "$3/32" dev eth0 && ip route add "$3" via "$2"; }
-answers() { ping -c 1 -w "$@" >/dev/null; }
+answers() { ping -c 1 -t 48 -w "$@" >/dev/null; }
 for machine in host-1,11 ctl-2,2; do
 	timeout 30 sh -c "until ssh ${machine%,*} nft list table ip palisade_shield >/dev/null 2>&1; do sleep 0.1; done"
 	gain "${machine%,*}" "192.0.2.${machine#*,}" "203.0.113.${machine#*,}"
@@ -49,6 +49,7 @@ for machine in host-1,11 ctl-2,2; do
 	name=${machine%,*} n=${machine#*,}
 	gain "$name" "192.0.2.$n" "203.0.113.1$n"
 	if answers 3 "203.0.113.1$n"; then fail "a new address of $name takes calls in an outage"; fi
+	answers 30 -t 64 "203.0.113.1$n" || fail "an outage locks a near caller out of $name"
 	answers 30 "203.0.113.$n" || fail "an outage has shut an address of $name"
 	ssh "$name" 'echo PALISADE_SHIELD_FLAGS=\"--management 192.0.2.100\" >/etc/default/palisade-shield && systemctl restart palisade-shield'
 	answers 30 "203.0.113.1$n" || fail "a management network cannot reach $name"

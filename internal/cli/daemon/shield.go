@@ -22,8 +22,8 @@ func shieldCommand() *cobra.Command {
 	var once, lower bool
 	cmd := &cobra.Command{
 		Use:   "shield",
-		Short: "Keep this machine's new addresses shut until VMs are barred from them",
-		Long: "Keep this machine's new addresses shut until VMs are barred from them. The units of the agent and the controller start it.\n" +
+		Short: "Keep VMs from this machine's new addresses until every host bars them",
+		Long: "Keep VMs from this machine's new addresses until every host bars them. The units of the agent and the controller start it.\n" +
 			"Its rules stay when it ends, until --lower removes them.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -97,6 +97,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token && !q.doubted {
 		l.grant(u.Answer, live.ID)
 		u.Answer.FleetEnforced = l.edition.state.EnforcedUpTo(id.Fleet)
+		u.Answer.AddressesAt = l.edition.state.RecordsAddresses(q.host, q.Request)
 	}
 	if k.host.Session(q.Returns, q.token) == nil {
 		u.Answer.Returned = q.Returns

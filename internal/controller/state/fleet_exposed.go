@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // maxReported bounds the runs that close the hosts' further addresses, since every host is sent all of them.
@@ -37,6 +38,23 @@ func (s *State) ExposedHosts() (hosts []string) {
 		}
 	}
 	return hosts
+}
+
+// RecordsAddresses returns the state's version if a request names further addresses, and the host's record has them all. Otherwise it returns zero.
+func (s *State) RecordsAddresses(host id.Host, q *wire.Request) id.Version {
+	if q.Exposed == nil || len(*q.Exposed)+len(q.Sheltered) == 0 {
+		return 0
+	}
+	h := s.hosts.Get(host)
+	isNew := func(a policy.Addr) bool {
+		_, exposed := slices.BinarySearch(h.Exposed, a)
+		_, sheltered := slices.BinarySearch(h.Sheltered, a)
+		return !exposed && !sheltered
+	}
+	if h == nil || slices.ContainsFunc(*q.Exposed, isNew) || slices.ContainsFunc(q.Sheltered, isNew) {
+		return 0
+	}
+	return s.ledger.Version()
 }
 
 // ClosedForWantOfRoom counts the addresses that no host has, and that are closed because the hosts' own are too scattered to be listed exactly.

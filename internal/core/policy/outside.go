@@ -21,6 +21,10 @@ type Outside struct {
 	Delegation Delegation `cbor:"1170,keyasint,omitzero"`
 }
 
+// MaxOutsideTTL is the highest TTL with which a VM's packet leaves its host for the outside. Routers only lower it, whatever they translate.
+// It is more than any path across the Internet needs, and leaves 15 hops to a caller that starts from the usual 64.
+const MaxOutsideTTL = 48
+
 // DNSPort is for both UDP and TCP.
 const DNSPort = 53
 

@@ -77,7 +77,7 @@ type Request struct {
 	Dark bool `cbor:"120,keyasint,omitempty"`
 	// Exposed has the host's addresses within Page that a rule could let VMs reach but for this report, once it knows them.
 	Exposed *[]policy.Addr `cbor:"370,keyasint,omitzero"`
-	// Sheltered has its other addresses there: those in closed networks, or in pools for VMs.
+	// Sheltered has its other addresses there: those in closed networks or in pools for VMs, and those that a controller or a route has too.
 	Sheltered []policy.Addr `cbor:"511,keyasint,omitempty"`
 	Page      AddressPage   `cbor:"590,keyasint,omitzero"`
 	// Faults say what the operator must mend on the host. There are at most MaxFaults.

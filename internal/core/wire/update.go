@@ -115,6 +115,8 @@ type Answer struct {
 	Term uint64 `cbor:"1100,keyasint,omitempty"`
 	// FleetEnforced goes with Granted. It is a version up to which all hosts enforce every change of the network.
 	FleetEnforced id.Version `cbor:"1160,keyasint,omitempty"`
+	// AddressesAt goes with Granted. Unless zero, it is a version at which the state had the request's further addresses as the host's.
+	AddressesAt id.Version `cbor:"1161,keyasint,omitempty"`
 }
 
 const omittedBit, calledBit, sharedBit, revokedBit, skipsFencesBit = 1, 2, 4, 8, 16

@@ -167,9 +167,8 @@ type Core struct {
 	reports     reports
 	addresses   []policy.Addr
 	addressSeen policy.OwnAddresses
-	// fleetEnforced is from the latest grant of this epoch.
-	fleetEnforced id.Version
-	pages         addressPages
+	recorded    recordedAddresses
+	pages       addressPages
 	// inherited has, in order, the saved addresses that this agent has not seen.
 	inherited []policy.Addr
 	// natAddr and faults are as the filter last gave them.

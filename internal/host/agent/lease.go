@@ -195,7 +195,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 		}
 		c.holder.Time(now, asked)
 		c.reported(asked, a.Reported)
-		c.fleetEnforced = a.FleetEnforced
+		c.recorded.answered(a)
 		c.keepGrant(grant{asked, u.To})
 		if asked.Add(timing.Lease).After(c.leasedUntil) {
 			c.replica = replica

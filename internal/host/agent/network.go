@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 	"github.com/palisade-cloud/palisade/internal/node/reachable"
@@ -57,12 +59,10 @@ func (c *Core) reportAddresses(q *wire.Request) {
 	}
 	// An inherited address lingers only to stay closed. One that was opened while the host was off may be another machine's by now.
 	c.addresses = c.addressSeen.Forget(func(a policy.Addr) bool { return has(c.inherited, a) && isStillOpen(a) })
-	addrs := slices.DeleteFunc(c.furtherAddresses(), func(a policy.Addr) bool {
-		verdict := fleet.Bars(a, policy.AnyProto, 0)
-		return verdict != policy.Allow && verdict != policy.Closed && verdict != policy.Unbound
-	})
+	addrs := slices.DeleteFunc(c.furtherAddresses(), func(a policy.Addr) bool { return fleet.Bars(a, policy.AnyProto, 0) == policy.NotUnicast })
 	q.Exposed = &[]policy.Addr{}
 	q.Page, addrs = c.pages.turn(addrs, isStillOpen)
+	c.recorded.ask(q.ID, addrs, c.addresses)
 	for _, a := range addrs {
 		if fleet.Bars(a, policy.AnyProto, 0) == policy.Allow {
 			*q.Exposed = append(*q.Exposed, a)
@@ -113,13 +113,47 @@ func (p *addressPages) urgent(all []policy.Addr, isOpen func(policy.Addr) bool) 
 	return cmp.Or(first(all, isOpen), first(all, func(a policy.Addr) bool { return !has(p.sent, a) }), first(p.sent, func(a policy.Addr) bool { return !has(all, a) }))
 }
 
+// recordedAddresses follows which of the host's further addresses the state has, in this epoch.
+type recordedAddresses struct {
+	// addrs are in order, and the state had them all by the version at. enforced is from the latest grant.
+	addrs        []policy.Addr
+	at, enforced id.Version
+	// asked has the latest requests that named any others.
+	asked []askedPage
+}
+
+type askedPage struct {
+	request wire.RequestID
+	addrs   []policy.Addr
+}
+
+// pagesAwaited is about a lease's worth of requests, after which an answer is of no use anyway.
+const pagesAwaited = int(timing.Lease / timing.Retry)
+
+// ask comes with each request, and forgets what the state will now forget: all but the host's own addresses.
+func (r *recordedAddresses) ask(request wire.RequestID, page, own []policy.Addr) {
+	r.addrs = slices.DeleteFunc(slices.Clone(r.addrs), func(a policy.Addr) bool { return !has(own, a) })
+	if slices.ContainsFunc(page, func(a policy.Addr) bool { return !has(r.addrs, a) }) {
+		r.asked = append(r.asked[max(0, len(r.asked)-pagesAwaited):], askedPage{request, page})
+	}
+}
+
+func (r *recordedAddresses) answered(a *wire.Answer) {
+	r.enforced = a.FleetEnforced
+	if i := slices.IndexFunc(r.asked, func(p askedPage) bool { return p.request == a.Request }); i >= 0 && a.AddressesAt != 0 {
+		r.addrs, r.at = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.addrs, r.asked[i].addrs)))), max(r.at, a.AddressesAt)
+		r.asked = r.asked[i+1:]
+	}
+}
+
 // ReachableView reports false until the host has heard from the controllers.
 func (c *Core) ReachableView() (reachable.View, bool) {
 	if c.profile == nil {
 		return reachable.View{}, false
 	}
 	return reachable.View{
-		Network: c.profile.Network, At: c.profileAt, Enforced: c.fleetEnforced, Own: c.addresses, Joined: []policy.Addr{c.profile.Tunnel.Addr, c.profile.NAT},
+		Recorded: c.recorded.addrs, At: c.recorded.at, Enforced: c.recorded.enforced,
+		Own: c.addresses, Joined: []policy.Addr{c.profile.Tunnel.Addr, c.profile.Network.KnownNAT},
 	}, true
 }
 

@@ -226,7 +226,7 @@ func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
 func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pulled) error {
 	profile, m := u.Profile, c.memo
 	if m.Epoch != p.Epoch {
-		c.fleetEnforced = 0
+		c.recorded = recordedAddresses{}
 		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, Secrets: m.Secrets, UnboundAt: m.UnboundAt, Withholds: !c.keptAddresses(now, pulled), KeptFloating: c.keptFloating(now, pulled)}
 	}
 	m.followRestore(profile)

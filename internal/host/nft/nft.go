@@ -17,7 +17,7 @@ import (
 const Reg = unix.NFT_REG32_00
 
 // The offsets of fields in the IP header.
-const FragmentAt, ProtoAt, SrcAt, DstAt = 6, 9, 12, 16
+const FragmentAt, TTLAt, ProtoAt, SrcAt, DstAt = 6, 8, 9, 12, 16
 
 // A Rule is some tests, and then what to do with a packet that passes them all.
 type Rule = []expr.Any
@@ -68,6 +68,11 @@ func (v Value) Is(data ...byte) Rule { return Rule{v.Load, &expr.Cmp{Register: R
 // IsNot tests the value.
 func (v Value) IsNot(data ...byte) Rule {
 	return Rule{v.Load, &expr.Cmp{Op: expr.CmpOpNeq, Register: Reg, Data: data}}
+}
+
+// Exceeds tests a value in the network's byte order.
+func (v Value) Exceeds(data ...byte) Rule {
+	return Rule{v.Load, &expr.Cmp{Op: expr.CmpOpGt, Register: Reg, Data: data}}
 }
 
 // Within tests a port.

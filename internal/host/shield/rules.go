@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/nft"
 )
@@ -79,6 +80,7 @@ func (r ruleset) rules() map[*nftables.Chain][]nft.Rule {
 	// The host's own filter has judged what comes from its VMs, and no VM can send an ICMP error about a flow that it has no part in.
 	return map[*nftables.Chain][]nft.Rule{
 		arriving: append(accept(
+			nft.InIP(nft.TTLAt, 1).Exceeds(policy.MaxOutsideTTL),
 			from(device.GateName), dst.In(r.open), from("lo"), notOwn(expr.Fib{FlagDADDR: true}), src.In(r.management), laterFragment, icmp(unreachable), icmp(timeExceeded),
 			nft.Steps(icmp(echoReply), callKey(nft.SrcAt, nft.DstAt, echoIDAt, echoIDAt), wasCalled),
 			nft.Steps(callKey(nft.SrcAt, nft.DstAt, srcPortAt, dstPortAt), wasCalled),

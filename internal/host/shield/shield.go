@@ -1,7 +1,8 @@
-// Package shield keeps a machine from taking calls at an address until every host bars VMs from it.
+// Package shield keeps VMs from an address of this machine until every host bars them from it.
 //
 // A VM's host cannot do that alone, since it must pass packets to a stranger's address, and does not hear at once that one of
-// the cluster's machines has gained it. Nor can the machine tell VMs' packets from others, since routers may translate them.
+// the cluster's machines has gained it. Nor can the machine tell VMs' packets by their source, which routers may translate.
+// So it drops the calls that come with a TTL of policy.MaxOutsideTTL or less, as all of theirs do.
 package shield
 
 import (
@@ -12,6 +13,7 @@ import (
 	"go4.org/netipx"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
 
@@ -26,11 +28,14 @@ type Shield struct {
 	written   *netipx.IPSet
 }
 
-// Refresh brings the table up to date, and repairs it. After an error the table is as it was.
+// Refresh brings the table up to date, and repairs it. While a list cannot be read, it holds to what it last wrote, or else does without that list.
 func (s *Shield) Refresh() error {
-	open, err := s.open()
+	open, unread := s.open()
+	if unread != nil && s.written != nil {
+		open = s.written
+	}
+	var err error
 	switch {
-	case err != nil:
 	case open == nil && s.refreshed && s.written == nil:
 	case open == nil:
 		err = Lower()
@@ -47,24 +52,19 @@ func (s *Shield) Refresh() error {
 	if err == nil {
 		s.refreshed, s.written = true, open
 	}
-	return err
+	return errors.Join(unread, err)
 }
 
-// open returns nil if no node has a list.
+// open returns nil if no node has a list. With an error, it returns what it could read.
 func (s *Shield) open() (*netipx.IPSet, error) {
 	var set netipx.IPSetBuilder
 	var listed bool
+	var unread error
 	for _, file := range s.Files {
 		list, err := reachable.Read(file)
-		if err != nil {
-			return nil, err
-		}
+		listed, unread = listed || list != nil || err != nil, errors.Join(unread, err)
 		if list == nil {
 			continue
-		}
-		listed = true
-		for _, p := range list.Networks {
-			set.AddPrefix(p)
 		}
 		for _, a := range list.Addresses {
 			set.Add(a)
@@ -73,14 +73,15 @@ func (s *Shield) open() (*netipx.IPSet, error) {
 	if !listed {
 		return nil, nil
 	}
-	_, forVMs, err := Addresses()
-	if err != nil {
-		return nil, err
-	}
+	_, forVMs, unlisted := Addresses()
 	for _, a := range forVMs {
 		set.Add(a)
 	}
-	return set.IPSet()
+	for _, block := range policy.NotUnicastBlocks {
+		set.AddPrefix(netip.PrefixFrom(block.Addr.IP(), int(block.Bits)))
+	}
+	open, invalid := set.IPSet()
+	return open, errors.Join(unread, unlisted, invalid)
 }
 
 // Addresses lists the machine's IPv4 addresses. The operator marks one that is meant for VMs by giving it "scope host".

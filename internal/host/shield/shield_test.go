@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +21,7 @@ import (
 
 func TestMain(m *testing.M) { namespacetest.Main(m) }
 
-// A site is a machine with a shield, and a router that stands for everybody else.
+// A site is a machine with a shield, and a router that stands for everybody else. Its packets have the highest TTL that a VM's can.
 type site struct {
 	*testing.T
 	hub     *namespace.Hub
@@ -58,14 +60,17 @@ func newSite(t *testing.T) *site {
 	s.ok(err)
 	t.Cleanup(func() { router.Close(); s.machine.Close() })
 	s.ok(s.try(router, "ip route add default via "+enrolled.String()))
+	s.sendWithTTL(policy.MaxOutsideTTL)
 	s.hear(nil)
 	return s
 }
 
+func (s *site) sendWithTTL(ttl int) {
+	s.ok(s.hub.Net.Do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_default_ttl", []byte(strconv.Itoa(ttl)), 0) }))
+}
+
 func (s *site) hear(barred []policy.Addr) {
-	view := reachable.View{Own: s.own}
-	view.Network.Outside.Reported = policy.Cover(barred, len(barred))
-	s.keeper.Follow(view)
+	s.keeper.Follow(reachable.View{Own: s.own, Recorded: barred})
 	s.ok(s.machine.Do(s.shield.Refresh))
 }
 
@@ -133,7 +138,8 @@ func TestANewAddressTakesNoCallUntilItIsBarred(t *testing.T) {
 	s.expect("with no daemon", stranger, gained, false)
 	s.expect("from a management network", office, gained, true)
 	s.expect("at the first address", stranger, enrolled, true)
-	s.expect("in a closed network", stranger, s.gain("10.1.2.3", ""), true)
+	s.expect("in a closed network", stranger, s.gain("10.1.2.3", ""), false)
+	s.expect("at a link-local address", stranger, s.gain("169.254.3.3", ""), true)
 	if !s.calls(s.machine, gained, s.hub.Net, stranger) {
 		t.Error("the machine cannot call from it")
 	}
@@ -142,6 +148,36 @@ func TestANewAddressTakesNoCallUntilItIsBarred(t *testing.T) {
 	s.expect("after a flush, and a call to that peer", stranger, gained, false)
 	s.hear([]policy.Addr{policy.AddrFrom(gained)})
 	s.expect("once it is barred", stranger, gained, true)
+}
+
+func TestACallerWhoseTTLNoVMCanHaveIsNeverLockedOut(t *testing.T) {
+	s := newSite(t)
+	s.sendWithTTL(policy.MaxOutsideTTL + 1)
+	s.expect("with no daemon", stranger, s.gain("198.51.100.7", ""), true)
+}
+
+func TestADamagedListOpensNothing(t *testing.T) {
+	s := newSite(t)
+	gained, file := s.gain("198.51.100.7", ""), s.shield.Files[0]
+	damage := func() {
+		s.ok(os.WriteFile(file, []byte("{junk"), 0o600))
+		s.ok(s.try(s.machine, "nft flush ruleset"))
+		if s.machine.Do(s.shield.Refresh) == nil {
+			t.Error("the shield does not complain")
+		}
+	}
+	damage()
+	s.expect("after a flush", stranger, gained, false)
+	s.expect("after a flush", stranger, enrolled, true)
+	s.hear(nil) // That mends the file.
+
+	s.shield = Shield{Files: s.shield.Files}
+	damage()
+	s.expect("at a boot", stranger, gained, false)
+	s.keeper = reachable.Open(file, s.own, slog.Default())
+	s.hear([]policy.Addr{policy.AddrFrom(enrolled)})
+	s.expect("once the daemon has started", stranger, gained, false)
+	s.expect("once the daemon has started", stranger, enrolled, true)
 }
 
 func TestAServiceForVMsAndALoweredShieldTakeCalls(t *testing.T) {

@@ -2,14 +2,12 @@ package sim
 
 import (
 	"log/slog"
-	"net/netip"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/reachable"
@@ -44,34 +42,68 @@ func takesCalls(t *testing.T, m *host, file string, a policy.Addr) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return slices.Contains(list.Addresses, a.IP()) || slices.ContainsFunc(list.Networks, func(p netip.Prefix) bool { return p.Contains(a.IP()) })
+	return slices.Contains(list.Addresses, a.IP())
+}
+
+// gains gives the first host an address.
+func gains(w *world, a policy.Addr) {
+	p := w.hosts[0].agent
+	p.handle(func(now time.Time) { p.core.SetAddresses(now, []policy.Addr{a}) })
+}
+
+// takesCallsOnceBarred waits for the first host to take calls at an address, and checks that no host with a lease then lets VMs reach it.
+func takesCallsOnceBarred(t *testing.T, w *world, file string, a policy.Addr, within time.Duration) {
+	w.await(within, "the address to take calls", func() bool { return takesCalls(t, w.hosts[0], file, a) })
+	if outside := w.truth.Outside(); !outside.Closes(a) {
+		t.Errorf("it takes calls while hosts are told %+v", outside)
+	}
+	for _, other := range w.hosts {
+		if other.leased() && !other.outside.Closes(a) {
+			t.Errorf("it takes calls while %s lets VMs reach it", other.name)
+		}
+	}
 }
 
 func TestAnAddressThatIsGainedInAnOutageTakesNoCallUntilEveryHostBarsIt(t *testing.T) {
-	gained, file := policy.Addr(198<<24|51<<16|100<<8|7), filepath.Join(t.TempDir(), reachable.File)
+	gained := policy.Addr(198<<24 | 51<<16 | 100<<8 | 7)
 	scriptOn(t, twoTenants, func(w *world) {
-		m := w.hosts[0]
-		takesCalls(t, m, file, gained)
+		file := filepath.Join(t.TempDir(), reachable.File)
+		takesCalls(t, w.hosts[0], file, gained)
 		w.blackout(8*time.Second, true)
-		m.agent.handle(func(now time.Time) { m.agent.core.SetAddresses(now, []policy.Addr{gained}) })
-		w.await(8*time.Second+regrouping+timing.Lease, "the address to take calls", func() bool { return takesCalls(t, m, file, gained) })
-		for _, other := range w.hosts {
-			if view, _ := other.agent.core.ReachableView(); !view.Network.Outside.Closes(gained) {
-				t.Errorf("it takes calls while %s lets VMs reach it", other.name)
-			}
-		}
+		gains(w, gained)
+		takesCallsOnceBarred(t, w, file, gained, 8*time.Second+regrouping+timing.Lease)
 	})
 }
 
-func TestKnownAHostThatMissesAnOpeningTakesCallsAtANewAddressThere(t *testing.T) {
-	network, file, open := policy.Prefix{Addr: 172<<24 | 30<<16, Bits: 24}, filepath.Join(t.TempDir(), reachable.File), false
+func TestANewAddressWaitsForAHostThatIsCutOff(t *testing.T) {
+	gained := policy.Addr(198<<24 | 51<<16 | 100<<8 | 7)
 	scriptOn(t, twoTenants, func(w *world) {
-		m := w.hosts[0]
-		takesCalls(t, m, file, network.Addr+1)
-		w.cutFor(3*time.Second, m)
-		m.agent.handle(func(now time.Time) { m.agent.core.SetAddresses(now, []policy.Addr{network.Addr + 1}) })
-		w.administer(state.Command{DecideNetwork: &state.DecideNetwork{Prefix: network, Open: true}})
-		open = takesCalls(t, m, file, network.Addr+1) && !new(w.truth.Outside()).Closes(network.Addr+1)
+		file := filepath.Join(t.TempDir(), reachable.File)
+		w.cutFor(3*time.Second, w.hosts[1])
+		gains(w, gained)
+		takesCallsOnceBarred(t, w, file, gained, 3*timing.Lease)
 	})
-	known.Issue(t, open)
+}
+
+// A host cannot rely on a closure that it did not cause, since it may not hear of its end.
+func TestAHostThatMissesAnOpeningTakesNoCallAtANewAddressThere(t *testing.T) {
+	network := policy.Prefix{Addr: 172<<24 | 30<<16, Bits: 24}
+	scriptOn(t, twoTenants, func(w *world) {
+		file := filepath.Join(t.TempDir(), reachable.File)
+		takesCalls(t, w.hosts[0], file, network.Addr+1)
+		w.cutFor(3*time.Second, w.hosts[0])
+		gains(w, network.Addr+1)
+		takesCalls(t, w.hosts[0], file, network.Addr+1)
+		w.administer(state.Command{DecideNetwork: &state.DecideNetwork{Prefix: network, Open: true}})
+		takesCallsOnceBarred(t, w, file, network.Addr+1, 3*timing.Lease)
+	})
+}
+
+func TestANewAddressInAClosedNetworkTakesCallsOnceItIsRecorded(t *testing.T) {
+	gained := policy.Addr(172<<24 | 30<<16 | 1)
+	scriptOn(t, twoTenants, func(w *world) {
+		file := filepath.Join(t.TempDir(), reachable.File)
+		gains(w, gained)
+		takesCallsOnceBarred(t, w, file, gained, timing.Lease)
+	})
 }

@@ -81,6 +81,7 @@ func (p *process) Apply(u *policy.Update) error {
 		}
 		if u.Network != nil {
 			p.secrets, p.knownNAT, p.closedNATs = u.Network.Secrets, u.Network.KnownNAT, slices.Clone(u.Network.Leaving)
+			p.outside = u.Network.Outside
 		}
 		if s, _ := p.filter.State(); s.Expiry.Last != 0 {
 			p.w.saw(RuleEndedByHost)

@@ -49,6 +49,8 @@ type machine struct {
 	life   filterLife
 	// knownNAT is what the filter was last told that other hosts know of natAddr.
 	natAddr, knownNAT policy.Addr
+	// outside is what the filter was last told of the closed networks.
+	outside policy.Outside
 	// closedNATs are the former NAT addresses that the filter was last told to keep closed.
 	closedNATs []policy.Addr
 	// flushed is set from the loss of the filter's tables until the agent asks for its state.

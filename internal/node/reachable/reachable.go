@@ -1,4 +1,4 @@
-// Package reachable decides at which of its addresses a machine may take calls: those that every host keeps VMs from.
+// Package reachable decides at which of its addresses a machine may take every call: those that every host keeps VMs from.
 // An agent or a controller keeps that in a file, and package shield enforces it.
 package reachable
 
@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
-
-	"go4.org/netipx"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -21,11 +19,9 @@ const File = "reachable.json"
 
 const format = 1
 
-// A List is where a machine takes calls.
+// A List is where a machine takes every call.
 type List struct {
 	Format int `json:"format"`
-	// Networks are closed to VMs, so an address that the machine gains there needs no confirmation.
-	Networks []netip.Prefix `json:"networks"`
 	// Addresses are the machine's own. One stays for as long as the machine has it, so no outage or restore can lock an operator out.
 	Addresses []netip.Addr `json:"addresses"`
 }
@@ -43,12 +39,13 @@ func Read(path string) (*List, error) {
 
 // A View is what a machine has heard from the cluster.
 type View struct {
-	// Network is as it was at the version At.
-	Network policy.Network
-	At      id.Version
+	// Recorded are, in order, the addresses that the cluster had as this machine's at the version At. It keeps them closed, whatever
+	// network is opened, until the machine gives them up. That an address is closed for another reason is no use, since that can end unheard.
+	Recorded []policy.Addr
+	At       id.Version
 	// Enforced is a version up to which all hosts enforce every change of the network.
 	Enforced id.Version
-	// Own are the addresses that the machine has, or that linger, in order. Joined are those that its session names.
+	// Own are the addresses that the machine has, or that linger, in order. Joined are those that its session names, and that every host knows.
 	Own, Joined []policy.Addr
 }
 
@@ -63,14 +60,16 @@ type Keeper struct {
 }
 
 // Open goes on from the last list. A first list admits the addresses that the machine has now, since somebody may be logged in through any of them.
+// A damaged one is no first, and gives way to an empty one.
 func Open(path string, own []policy.Addr, log *slog.Logger) *Keeper {
 	list, err := Read(path)
+	k := &Keeper{path: path, log: log, list: list}
 	if err != nil {
 		log.Warn("starting a new list of this machine's reachable addresses", "err", err)
+		own = nil
 	}
-	k := &Keeper{path: path, log: log, list: list}
 	if list == nil {
-		first := &List{Format: format, Networks: valid(closedIn(new(policy.Network)).IPSet()).Prefixes()}
+		first := &List{Format: format}
 		for _, a := range own {
 			first.Addresses = append(first.Addresses, a.IP())
 		}
@@ -79,9 +78,9 @@ func Open(path string, own []policy.Addr, log *slog.Logger) *Keeper {
 	return k
 }
 
-// Follow takes the newest view, and saves the list if that has changed.
+// Follow takes the newest view, and saves the list unless the file has it.
 func (k *Keeper) Follow(v View) {
-	if k.awaited == nil || v.At < k.awaited.At { // Versions can fall in a restore.
+	if k.awaited == nil || v.At < k.awaited.At || v.Enforced == 0 { // A restore forgets addresses, and its versions can fall.
 		k.awaited = &v
 	}
 	var enforced *View
@@ -91,23 +90,17 @@ func (k *Keeper) Follow(v View) {
 		enforced, k.awaited = k.awaited, &v
 	}
 
-	networks := closedIn(&v.Network)
-	if enforced != nil {
-		networks.Intersect(valid(closedIn(&enforced.Network).IPSet()))
-	} else {
-		networks.Intersect(setOf(k.list.Networks))
-	}
-	closed := valid(networks.IPSet())
-	next := &List{Format: format, Networks: closed.Prefixes()}
+	next := &List{Format: format}
 	for _, a := range v.Own {
-		if k.list.has(a) || closed.Contains(a.IP()) || slices.Contains(v.Joined, a) || enforced != nil && enforced.settles(a) && v.settles(a) {
+		if k.list.has(a) || slices.Contains(v.Joined, a) || enforced != nil && enforced.records(a) && v.records(a) {
 			next.Addresses = append(next.Addresses, a.IP())
 		}
 	}
 
-	if k.unsaved || !slices.Equal(next.Networks, k.list.Networks) || !slices.Equal(next.Addresses, k.list.Addresses) {
+	if saved, _ := Read(k.path); saved == nil || !slices.Equal(saved.Addresses, next.Addresses) {
 		k.save(next)
 	}
+	k.list = next
 }
 
 func (k *Keeper) save(next *List) {
@@ -123,32 +116,7 @@ func (l *List) has(a policy.Addr) bool {
 	return found
 }
 
-// settles reports whether hosts keep VMs from an address, or the operator has opened exactly that one.
-func (v *View) settles(a policy.Addr) bool {
-	fleet := policy.Fleet{Network: v.Network}
-	return fleet.Bars(a, policy.AnyProto, 0) != policy.Allow || slices.Contains(v.Network.Outside.Opened, policy.Prefix{Addr: a, Bits: 32})
+func (v *View) records(a policy.Addr) bool {
+	_, found := slices.BinarySearch(v.Recorded, a)
+	return found
 }
-
-// closedIn leaves out the addresses that are closed only for as long as some machine has them.
-func closedIn(n *policy.Network) *netipx.IPSetBuilder {
-	set, outside := new(netipx.IPSetBuilder), n.Outside
-	outside.Reported = nil
-	for first, last := range outside.ClosedRanges {
-		set.AddRange(netipx.IPRangeFrom(first.IP(), last.IP()))
-	}
-	for _, block := range policy.NotUnicastBlocks {
-		set.AddRange(netipx.IPRangeFrom(block.Addr.IP(), block.Last().IP()))
-	}
-	return set
-}
-
-func setOf(prefixes []netip.Prefix) *netipx.IPSet {
-	var set netipx.IPSetBuilder
-	for _, p := range prefixes {
-		set.AddPrefix(p)
-	}
-	return valid(set.IPSet())
-}
-
-// valid drops a builder's complaint about an invalid network, which it has left out.
-func valid(set *netipx.IPSet, _ error) *netipx.IPSet { return set }

@@ -25,6 +25,7 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
+		g.capTTL()
 		g.Set(&g.at.Place, &g.eth.from.low)
 		g.Set(&g.room, shr(&g.at.Place, layout.PlaceBits))
 		reason := g.function("leave", func() {
@@ -53,6 +54,18 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 			func() { g.Set(&g.skb.class, g.seal(&g.ip.src, 0)) })
 		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
 		g.Return(Pass)
+	})
+}
+
+// capTTL lets the operator's machines tell that a packet with a higher TTL is no VM's.
+func (g *gateProgram) capTTL() {
+	g.If(all(eq(&g.eth.kind, unix.ETH_P_IP), gt(&g.ip.ttl, policy.MaxOutsideTTL)), func() {
+		word, was := bpf.As[uint16](&g.ip.ttl), bpf.New[uint16](g.Builder) // The checksum counts the TTL together with the protocol.
+		g.Set(was, word)
+		g.Set(&g.ip.ttl, policy.MaxOutsideTTL)
+		g.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&g.frame, &g.ip.sum), was, word, unsafe.Sizeof(*word))
+		g.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&g.frame, &g.ip.ttl), bpf.Address(word), unsafe.Sizeof(*word), 0)
+		g.do(asm.FnSkbLoadBytes, bpf.Packet, offsetIn(&g.frame, &g.ip.sum), bpf.Address(&g.ip.sum), unsafe.Sizeof(g.ip.sum))
 	})
 }
 
