@@ -206,6 +206,7 @@ func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
 
 // A twin is loaded from a snapshot now and then, and skips the work of every
 // refused command. It must still give the same results and the same bytes.
+// Another is loaded with it, and skips nothing. It must refuse alike, or voters would halt.
 func TestRandomHistories(t *testing.T) {
 	outcomes, reached := map[Code]int{}, map[string]bool{}
 	for seed := range uint64(12) {
@@ -214,7 +215,7 @@ func TestRandomHistories(t *testing.T) {
 			if seed >= 8 {
 				r.addGuests()
 			}
-			twin := reload(t, r.State)
+			twin, voter := reload(t, r.State), reload(t, r.State)
 			var held func(io.Writer) error
 			var heldBytes []byte
 			for step := range 1200 {
@@ -228,6 +229,9 @@ func TestRandomHistories(t *testing.T) {
 				drift := twin.results - r.results
 				got := r.run(c)
 				checkCapacity()
+				if repeated := voter.Apply(&c); voter.Results() != r.Results() {
+					t.Fatalf("step %d: two voters answered %+v and %+v", step, got, repeated)
+				}
 				if got.Err != nil {
 					outcomes[got.Err.Code]++
 					skipRefused(twin, c, got.Err)
@@ -253,7 +257,7 @@ func TestRandomHistories(t *testing.T) {
 				if !bytes.Equal(heldBytes, snapshot(t, twin)) {
 					t.Fatalf("step %d: the twins differ", step)
 				}
-				twin = reload(t, r.State)
+				twin, voter = reload(t, r.State), reload(t, r.State)
 				checkIndexes(t, twin)
 			}
 		})

@@ -307,3 +307,25 @@ func TestRandomFaultsShowNoFalseResult(t *testing.T) {
 		t.Error("no replica halted")
 	}
 }
+
+// Each batch that waits keeps a copy of the state. So a leader whose results nobody repeats must stop logging commands, and lose none.
+func TestALeaderWhoseResultsWaitStopsLoggingCommands(t *testing.T) {
+	t.Parallel()
+	const most, proposed = 1024, 1200
+	holds(t, "claims are lost", func() {
+		w, nodes := settled(1, 3)
+		w.ordered, w.timely, w.drops = true, true, func(m core.Message) bool { return m.Claim != nil }
+		before := len(w.history)
+		for range proposed {
+			w.propose(nodes[0])
+			w.run(12 * quantum)
+		}
+		if logged := len(w.history) - before; logged != most || nodes[0].machine.shown != before {
+			panic(fmt.Sprintf("it has logged %d commands, and shown %d", logged, nodes[0].machine.shown-before))
+		}
+		w.drops = nil
+		w.await("all are shown", func() bool {
+			return !slices.ContainsFunc(nodes, func(n *node) bool { return n.machine.shown != before+proposed })
+		})
+	})
+}
