@@ -261,6 +261,7 @@ func (c *controller) run(ctx context.Context) error {
 		group.Go(func() error { return c.laneLoop(ctx, socket, lane) })
 	}
 	group.Go(func() error { c.servePulls(ctx, socket); return nil })
+	group.Go(func() error { c.summonWitnesses(ctx, socket); return nil })
 	group.Go(func() error { c.receiveLoop(ctx, socket); return nil })
 	group.Go(func() error { return c.serveHosts(ctx, share.Listen(listeners[1], hostConnections, 2)) })
 	group.Go(func() error {

@@ -335,6 +335,8 @@ func (c *Core) takePulled(now time.Time, from policy.Endpoint, b []byte) bool {
 		c.refer(now, from, b)
 	case wire.KindReferral:
 		c.referred(b)
+	case wire.KindSummons:
+		c.summoned(now, from)
 	case wire.KindUnknown:
 		c.keys.doubted = true
 	case wire.KindBorrow:

@@ -10,7 +10,8 @@ import (
 )
 
 // Every controller that a host knows may be replaced while it is off. So it saves the addresses of the witnesses, and asks those hosts.
-// No controller calls a host, so a cluster that was restored on other machines as a trial cannot draw one away.
+// They may all have been off too, so the leader summons the witnesses. It summons no other host, and a restore leaves it no witnesses
+// but those that have joined it. So a cluster that was restored on other machines as a trial cannot draw a host away.
 
 // referralsKept bounds what other hosts can add to the search for a controller.
 const referralsKept = 4
@@ -20,7 +21,7 @@ type inquiry struct {
 	nonce   uint64
 	askedAt time.Time
 	asked   int
-	// referrals are the controllers that they have named, the latest first.
+	// referrals are the controllers that they have named, or that have summoned the host, the latest first.
 	referrals []policy.Endpoint
 }
 
@@ -43,10 +44,15 @@ func latestFirst(fresh, earlier []policy.Endpoint, most int) []policy.Endpoint {
 	return all[:min(len(all), most)]
 }
 
-// inquire asks one peer a second, while the host is dark and no controller answers it.
+// astray reports whether the host is dark, and no controller answers it.
+func (c *Core) astray(now time.Time) bool {
+	return !now.Before(c.leasedUntil) && (c.hearsNoController(now) || c.keys.failures > 0)
+}
+
+// inquire asks one peer a second, while the host is astray.
 func (c *Core) inquire(now time.Time) {
 	q := &c.inquiry
-	if len(c.Saved.Peers) == 0 || now.Before(c.leasedUntil) || now.Sub(q.askedAt) < timing.Renew || !c.hearsNoController(now) && c.keys.failures == 0 {
+	if len(c.Saved.Peers) == 0 || now.Sub(q.askedAt) < timing.Renew || !c.astray(now) {
 		return
 	}
 	if q.nonce == 0 {
@@ -65,15 +71,27 @@ func (c *Core) refer(now time.Time, asker policy.Endpoint, datagram []byte) {
 	}
 }
 
-// referred adds a controller to those that the host tries, as if the cluster had once named it.
 func (c *Core) referred(datagram []byte) {
 	var m wire.Referral
-	q := &c.inquiry
-	if m.Parse(datagram) != nil || q.nonce == 0 || m.Nonce != q.nonce || slices.Contains(c.controllers, m.Controller) {
+	if m.Parse(datagram) == nil && c.inquiry.nonce != 0 && m.Nonce == c.inquiry.nonce {
+		c.alsoTry(m.Controller, "another host has named a controller")
+	}
+}
+
+func (c *Core) summoned(now time.Time, by policy.Endpoint) {
+	if c.astray(now) {
+		c.alsoTry(by, "a controller that this host did not know has summoned it")
+	}
+}
+
+// alsoTry adds a controller to those that the host tries, as if the cluster had once named it.
+func (c *Core) alsoTry(controller policy.Endpoint, why string) {
+	if slices.Contains(c.controllers, controller) {
 		return
 	}
-	c.Log.Info("another host has named a controller", "controller", m.Controller.String())
+	c.Log.Info(why, "controller", controller.String())
+	q := &c.inquiry
 	named := c.controllers[:len(c.controllers)-len(q.referrals)]
-	q.referrals = latestFirst([]policy.Endpoint{m.Controller}, q.referrals, referralsKept)
+	q.referrals = latestFirst([]policy.Endpoint{controller}, q.referrals, referralsKept)
 	c.controllers = slices.Concat(named, q.referrals)
 }
