@@ -14,7 +14,7 @@ bridge:
 # Its own tests, and those of release 0.5.0 that replay earlier releases' logs and cover what the patches touch.
 test-bridge:
 	bridge/go.sh test ./internal/controller/home
-	bridge/go.sh test -run 'Replays|Upgrade|Formats|Trails|040|Segment' ./internal/controller/state ./internal/controller/consensus
+	bridge/go.sh test -run 'Replays|Upgrade|Formats|Trails|040|Segment|EarlierRelease|OldRelease|RecordedMaker' ./internal/controller/state ./internal/controller/consensus ./internal/core/lease
 
 # Each seed of these runs on one goroutine, so the race detector would only make them six times dearer.
 # They take every core, so they do not run beside the tests of clusters, which keep real time.

@@ -61,3 +61,16 @@ So the bridge converts the records at the next version and gives the number back
 
 For 20,000 hosts, 100,000 tenants and 600,000 VMs, the bridge took 29 s and 4.3 GB to load and hand over. The import took 25 s and 3.1 GB, half of it to decode and verify, and the new snapshot 4 s. That is one run, on a machine with three times as many busy threads as cores.
 Traffic flows on the witnesses' word meanwhile, and the API is down. Streaming the handover would cut the memory, but conversions want to see all records at once.
+
+## Deleting the old rules
+
+Every imported state is at 0.5.0's revision, where all the rules hold, so each gate was a constant. A throwaway program replaced the gates with `true` and folded the conditions, and the result was read line by line.
+The linter then found the functions that nothing called. It cannot find a field that is written and never read, of which there were two.
+Two more gates had no name in the table of rules: a flag that held a change to the quota of text, and a revocation that did not say what becomes of the token's children. The API always set both.
+
+To show that nothing changed, the logs of the state's tests and 24 random histories, about 89,000 commands, were replayed before and after each step. Each result, refusal, running hash and host's orders were compared, and the final fingerprints.
+So were the fingerprints of 786 imported states of old releases, before and after their first command. Only the logs that begin under an old revision differed.
+The first comparison was void for the random histories, since those fill commands by reflection and had set the fields that were being deleted. They were drawn again without them.
+
+What stays is the handling of values that imported data can still hold: a token with no known maker, a host inside a pool, a VM with no serial, a receipt with the older digest, and zero dates. Their tests now make such a value directly.
+The tests of the old migrations run in the bridge's own tree, with `make test-bridge`.

@@ -15,7 +15,7 @@ import (
 func TestPackingKeepsEveryField(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	for range 20 {
-		testPacking(t, r, (*VM).pack, func(v *VM) { v.Asked = Asked{} })
+		testPacking(t, r, (*VM).pack, func(*VM) {})
 		testPacking(t, r, (*Group).pack, func(*Group) {})
 		testPacking(t, r, (*seenRequest).pack, func(*seenRequest) {})
 		testPacking(t, r, (*receipt).pack, func(r *receipt) { r.Version = 0 })

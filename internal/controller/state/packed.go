@@ -153,10 +153,7 @@ func (v *VM) pack(p *packer) {
 		packText(p, &q.Reason)
 	}
 	packWord(p, &v.Serial)
-	p.flag(&v.Unclaimed)
 	p.flag(&v.Restored)
-	p.flag(&v.DiskRestored)
-	packNumber(p, &v.LastCrash)
 	packNumber(p, &v.Heard.Session)
 	packNumber(p, &v.Heard.At)
 	p.flag(&v.Force)

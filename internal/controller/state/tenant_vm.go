@@ -71,10 +71,6 @@ type VM struct {
 	Serial uint64 `cbor:"70,keyasint,omitempty"`
 	// Restored says that Boot has not changed since a restore.
 	Restored bool `cbor:"72,keyasint,omitempty"`
-	// These three are from before revision.DiskRecords.
-	Unclaimed    bool   `cbor:"71,keyasint,omitempty"`
-	DiskRestored bool   `cbor:"500,keyasint,omitempty"`
-	LastCrash    uint32 `cbor:"501,keyasint,omitempty"`
 
 	// Limits are those that the operator has given it. See LimitsOf.
 	Limits vm.Limits `cbor:"520,keyasint,omitzero"`
@@ -85,8 +81,7 @@ type VM struct {
 	Console *ConsoleSession `cbor:"411,keyasint,omitempty"`
 
 	// Heard is of the last report that was applied.
-	Heard Sent  `cbor:"73,keyasint,omitzero"`
-	Asked Asked `cbor:"60,keyasint,omitzero"`
+	Heard Sent `cbor:"73,keyasint,omitzero"`
 }
 
 // taken is what the VM counts for, on its host and in its tenant's quota. A guest that ignores its power button keeps its former size.

@@ -42,7 +42,7 @@ var queries = map[string][]string{
 // statuses has the answers other than 200. The tenant has no real guest, so it is refused whatever needs one.
 var statuses = map[string]int{
 	"health": 204, "ready": 204,
-	"export-disk": 422, "export-kept-disk": 404, "get-snapshot": 404, "get-snapshot-repository": 404, "open-console": 409,
+	"export-disk": 422, "export-kept-disk": 404, "get-api-certificate": 404, "get-snapshot": 404, "get-snapshot-repository": 404, "open-console": 409,
 }
 
 // writes are the routes that a read-only token may call though they change something.
