@@ -34,6 +34,7 @@ var queries = map[string][]string{
 	"list-blocks":         {"", "address=1.2.3.4", "set=none"},
 	"list-tenant-audit":   {"", "order=newest", "after={early}", "group=g0&after={early}", "vm=a0", "vm=v5000&group=g0", "address={address}"},
 	"list-vms":            {"", "label=no=such", "state=failed", "spread_group=none"},
+	"read-time":           {"text=yesterday&as=since&zone=Europe/Berlin"},
 	"search":              {"q=v", "q={address}"},
 	"wait-for-any-change": {"wait=committed"},
 	"wait-for-change":     {"wait=committed"},
