@@ -103,7 +103,7 @@ var pastFields = strings.Fields(`
 	Disk.Snapshot VM.Snapshot Verdict.On Scope.Groups Token.Parent descent.maker leavingNAT.Host vacatedNAT.Host
 	DiskSnapshot.Tenant DiskSnapshot.VM DiskSnapshot.Disk DiskSnapshot.Groups DiskSnapshot.Parent DiskSnapshot.Series
 	Chore.VM KeptName.Tenant Series.Tenant Series.First SnapshotJob.ID
-	tenancy.awaited tenancy.followers awaited.Tenants Host.tenants Seat.Host operation.Tenant operations.debt operations.failed operations.openCount
+	tenancy.awaited tenancy.followers awaited.Tenants Host.tenants Seat.Host Machine.Host operation.Tenant operations.debt operations.failed operations.openCount
 	conditionKey.tenant conditionKey.vm debt.Tenant debt.VM debtKey.tenant debtKey.vm
 `)
 
