@@ -78,6 +78,11 @@ linters:
           deny:
             - pkg: github.com/palisade-cloud/palisade/
               desc: the state machine imports only core
+        cli:
+          list-mode: lax
+          files: ["**/internal/cli/**", "!**/internal/cli/daemon/**", "!$test"]
+          deny:
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state, desc: the CLI knows the state only through the API}
         client:
           list-mode: lax
           files: ["**/client/*.go", "!$test"]
