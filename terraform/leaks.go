@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -21,12 +23,12 @@ type leak struct {
 }
 
 // findLeak looks at the flows that the last step bears on. The others were judged as their steps were planned.
-func findLeak(start *tenantPicture, steps []step) *leak {
-	t, last := newTimeline(start, steps), len(steps)-1
+func findLeak(start *tenantPicture, steps []step, r reading) *leak {
+	t, last := newTimeline(start, steps, r), len(steps)-1
 	ends := append(t.distinctVMs(last), nil) // the outside
 	touched := map[*endpoint]bool{}
 	for _, e := range ends {
-		touched[e] = e != nil && (steps[last].Blocks != nil || t.touches(last, e))
+		touched[e] = e != nil && (steps[last].Blocks != nil || steps[last].Renames != nil || t.touches(last, e))
 	}
 	for _, from := range ends {
 		for _, to := range ends {
@@ -43,25 +45,43 @@ func findLeak(start *tenantPicture, steps []step) *leak {
 func (c condition) isOf(step int) bool { return c.phase != always && c.step == step }
 
 func (t *timeline) touches(step int, e *endpoint) bool {
-	for g, member := range e.groups {
-		if member.isOf(step) {
+	for member, r := range t.rulesOf(e) {
+		if member.isOf(step) || r.isOf(step) {
 			return true
 		}
-		for _, c := range t.rules[g] {
-			if c.isOf(step) {
-				return true
+	}
+	return slices.ContainsFunc(e.groups, func(member held[client.GroupID]) bool { return member.isOf(step) }) ||
+		slices.ContainsFunc(e.called, func(c condition) bool { return c.isOf(step) })
+}
+
+// rulesOf yields each rule that a VM may have, after the membership that gives it.
+func (t *timeline) rulesOf(e *endpoint) iter.Seq2[condition, held[peerRule]] {
+	return func(yield func(condition, held[peerRule]) bool) {
+		for _, member := range e.groups {
+			groups := []client.GroupID{member.key, unknownGroup}
+			if member.key == unknownGroup {
+				groups = slices.Sorted(maps.Keys(t.rules))
+			}
+			for _, g := range groups {
+				if !t.mayBe(member.key, g) {
+					continue
+				}
+				for _, r := range t.rules[g] {
+					if !yield(member.condition, r) {
+						return
+					}
+				}
 			}
 		}
 	}
-	return false
 }
 
 // distinctVMs keeps two of the VMs that every rule and block treats alike, since they may call each other. It keeps the VM of the last step.
 func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
 	networks := map[policy.Prefix]bool{}
 	for _, rules := range t.rules {
-		for r := range rules {
-			networks[r.CIDR] = true
+		for _, r := range rules {
+			networks[r.key.CIDR] = true
 		}
 	}
 	for _, b := range slices.Concat(t.oldBlocks, t.newBlocks) {
@@ -75,13 +95,13 @@ func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
 		for bits > 0 && !networks[e.address.Network(bits)] {
 			bits--
 		}
-		kind := fmt.Appendln(nil, e.address == 0, e.address.Network(bits))
-		for _, g := range slices.Sorted(maps.Keys(e.groups)) {
-			c := e.groups[g]
+		kind := fmt.Appendln(nil, e.address == 0, e.address.Network(bits), e.called)
+		for _, member := range e.groups {
+			c := member.condition
 			if c.phase != always && c.step != last && t.steps[c.step].VM != nil {
 				c.step = -1 // Each VM's own step is as good as another's.
 			}
-			kind = fmt.Appendln(kind, g, c)
+			kind = fmt.Appendln(kind, member.key, c)
 		}
 		if alike[string(kind)]++; alike[string(kind)] <= 2 && len(e.groups) > 0 {
 			kept = append(kept, e)
@@ -134,42 +154,50 @@ type way struct {
 	needs []condition
 }
 
-// ways returns those of one end's rules. The outside needs none.
+// ways returns those of one end's rules. The outside needs none, but it may need a floating address to call.
 func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all []way) {
-	if self == nil {
+	if self == nil && d == policy.Ingress {
 		return []way{{flows: allFlows}}
 	}
-	for g, member := range self.groups {
-		for r, holds := range t.rules[g] {
-			var isPeer condition
-			f, sure, possible := t.matched(r.Rule, peer)
-			switch {
-			case r.peer == "" || r.peer == anyPeer:
-				isPeer.unsure = !sure
-			case peer == nil:
-				possible = false
-			default:
-				if isPeer, possible = peer.groups[r.peer]; !possible && t.start.nameOf[r.peer] == "" {
-					isPeer, possible = peer.groups[anyNewGroup]
-				}
+	if self == nil {
+		for _, c := range peer.called {
+			all = append(all, way{allFlows, []condition{c}})
+		}
+		return all
+	}
+	for member, r := range t.rulesOf(self) {
+		f, sure, possible := t.matched(r.key.Rule, peer)
+		switch {
+		case r.key.Direction != d:
+		case r.key.peer == "" || r.key.peer == anyPeer:
+			if possible {
+				all = append(all, way{f, []condition{member, r.condition, {unsure: !sure}}})
 			}
-			if r.Direction == d && possible {
-				all = append(all, way{f, []condition{member, holds, isPeer}})
+		case peer != nil:
+			for _, isPeer := range peer.groups {
+				if t.mayBe(isPeer.key, r.key.peer) {
+					all = append(all, way{f, []condition{member, r.condition, isPeer.condition}})
+				}
 			}
 		}
 	}
 	return all
 }
 
-func (t *timeline) blocked(blocks []policy.Block, from, to *endpoint) (all []flows) {
+// blocked returns what some blocks surely deny. They may deny more if a VM's address is not known yet.
+func (t *timeline) blocked(blocks []policy.Block, from, to *endpoint) (all []flows, perhaps []policy.Block) {
 	for _, b := range blocks {
 		for d, ends := range [][2]*endpoint{{from, to}, {to, from}} {
-			if f, sure, possible := t.matched(b.Rule(), ends[1]); ends[0] != nil && sure && possible && b.Direction&[]policy.Direction{policy.Egress, policy.Ingress}[d] != 0 {
+			switch f, sure, possible := t.matched(b.Rule(), ends[1]); {
+			case ends[0] == nil || !possible || b.Direction&[]policy.Direction{policy.Egress, policy.Ingress}[d] == 0:
+			case sure:
 				all = append(all, f)
+			default:
+				perhaps = append(perhaps, b)
 			}
 		}
 	}
-	return all
+	return all, perhaps
 }
 
 // order returns a step that the conditions need made, and one that they need not yet made. Both exist only for a way that can open between the plan's ends alone.
@@ -226,7 +254,12 @@ func (t *timeline) leakBetween(from, to *endpoint) *leak {
 				continue
 			}
 			if !blocksRead {
-				v[blockedBefore], v[blockedAfter], blocksRead = t.blocked(t.oldBlocks, from, to), t.blocked(t.newBlocks, from, to), true
+				var perhapsBefore, perhapsAfter []policy.Block
+				v[blockedBefore], perhapsBefore = t.blocked(t.oldBlocks, from, to)
+				v[blockedAfter], perhapsAfter = t.blocked(t.newBlocks, from, to)
+				if blocksRead = true; slices.ContainsFunc(perhapsAfter, func(b policy.Block) bool { return !slices.Contains(perhapsBefore, b) }) {
+					v[allowedAfter] = nil
+				}
 			}
 			if f, found := v.search(w.flows, blocks); found {
 				return &leak{describeFlow(f, from, to), early, late}

@@ -33,8 +33,26 @@ type condition struct {
 	ofLife bool
 }
 
-// anyNewGroup stands for every group whose id is not known yet.
-const anyNewGroup client.GroupID = "?"
+// held is one way in which a rule or a membership holds. It may have several.
+type held[K comparable] struct {
+	key K
+	condition
+}
+
+// reading says what a group or a VM that is not known yet may turn out to be.
+type reading int
+
+const (
+	// asNew takes it for one that the plan makes, as it nearly always is.
+	asNew reading = iota
+	asAny
+)
+
+// unknownGroup stands for a group that is not known yet.
+const unknownGroup client.GroupID = "?"
+
+// anyPeer is that of a rule which is not known yet.
+const anyPeer client.GroupID = "*"
 
 // peerRule is a rule whose peer group may have no id yet.
 type peerRule struct {
@@ -46,163 +64,236 @@ type peerRule struct {
 type endpoint struct {
 	name    string
 	address policy.Addr
-	groups  map[client.GroupID]condition
+	groups  []held[client.GroupID]
+	// called is when the outside can call it. Only a floating address that comes or goes limits that.
+	called []condition
+	// The plan may make it, also in place of another, or delete it.
+	made, deleted bool
 }
 
 // timeline is a tenant throughout an apply.
 type timeline struct {
-	start *tenantPicture
-	steps []step
-	ids   map[string]client.GroupID // by the names that the plan leaves them
-	rules map[client.GroupID]map[peerRule]condition
-	vms   map[client.VMID]*endpoint
+	start   *tenantPicture
+	steps   []step
+	reading reading
+	ids     map[string]client.GroupID // by the names that the plan leaves them
+	rules   map[client.GroupID][]held[peerRule]
+	vms     map[client.VMID]*endpoint
+	vmIDs   map[string]client.VMID // likewise
 	// The blocks change in blockStep, or in none if that is negative. If they are partial, the new ones may be any.
 	oldBlocks, newBlocks []policy.Block
 	blockStep            int
 	partialBlocks        bool
 }
 
-func newTimeline(start *tenantPicture, steps []step) *timeline {
-	t := &timeline{start: start, steps: steps, ids: map[string]client.GroupID{}, rules: map[client.GroupID]map[peerRule]condition{}, vms: map[client.VMID]*endpoint{}}
+func newTimeline(start *tenantPicture, steps []step, r reading) *timeline {
+	t := &timeline{
+		start: start, steps: latest(steps), reading: r, ids: map[string]client.GroupID{}, rules: map[client.GroupID][]held[peerRule]{},
+		vms: map[client.VMID]*endpoint{}, vmIDs: map[string]client.VMID{},
+	}
 	names := maps.Clone(start.nameOf)
-	for _, s := range steps {
+	for _, s := range t.steps {
 		maps.Copy(names, s.Renames)
 	}
 	for g, name := range names {
 		t.ids[fold.Text(name)] = g
 	}
-	t.layRules(steps)
-	t.layMembers(steps)
-	t.layBlocks(steps)
+	t.layRules()
+	t.layMembers(t.layVMs())
+	t.layFloating()
+	t.layBlocks(t.steps)
 	return t
+}
+
+// latest blanks the steps whose resource Terraform has planned again.
+func latest(steps []step) []step {
+	steps, seen := slices.Clone(steps), map[string]bool{}
+	for i, s := range slices.Backward(steps) {
+		if seen[s.Resource] {
+			steps[i] = step{}
+		}
+		seen[s.Resource] = s.Resource != ""
+	}
+	return steps
 }
 
 // group resolves a reference. A group that has yet to be made goes by its name.
 func (t *timeline) group(ref client.GroupID) client.GroupID {
-	return cmp.Or(t.ids[fold.Text(ref)], client.GroupID(fold.Text(ref)), anyNewGroup)
+	return cmp.Or(t.ids[fold.Text(ref)], client.GroupID(fold.Text(ref)), unknownGroup)
 }
 
-func (t *timeline) compile(rules []client.Rule) map[peerRule]condition {
-	all := map[peerRule]condition{}
-	for _, r := range rules {
-		rule, _, _ := ruletext.Compile(r)
-		compiled := peerRule{Rule: rule}
-		if compiled.Peer = 0; r.PeerGroup != "" {
-			compiled.peer = t.group(r.PeerGroup)
+// mayBe reports whether two groups can be the same.
+func (t *timeline) mayBe(a, b client.GroupID) bool {
+	return a == b || (a == unknownGroup || b == unknownGroup) && (t.reading == asAny || t.start.nameOf[a]+t.start.nameOf[b] == "")
+}
+
+func (t *timeline) compile(r client.Rule) peerRule {
+	rule, _, _ := ruletext.Compile(r)
+	compiled := peerRule{Rule: rule}
+	if compiled.Peer = 0; r.PeerGroup != "" {
+		compiled.peer = t.group(r.PeerGroup)
+	}
+	return compiled
+}
+
+// lay says when things hold, given those that do at the start, until when each would, and those that steps want. What a step surely wants never ends.
+func lay[K comparable](start []K, until func(K) condition, wanted []held[K]) (all []held[K]) {
+	kept, lasts := map[K]bool{}, map[K]bool{}
+	for _, w := range wanted {
+		kept[w.key] = kept[w.key] || !w.unsure
+	}
+	for _, key := range start {
+		c := until(key)
+		if kept[key] {
+			c = condition{}
 		}
-		all[compiled] = condition{}
+		all, lasts[key] = append(all, held[K]{key, c}), c.phase == always
+	}
+	for _, w := range wanted {
+		if !lasts[w.key] {
+			all = append(all, w)
+		}
 	}
 	return all
 }
 
-// change makes held, which is how things begin, end as wanted. It passes over what is not the step's to end.
-func change[K comparable](held, wanted map[K]condition, by condition, mayEnd func(K) bool) {
-	for key := range held {
-		if _, stays := wanted[key]; !stays && mayEnd(key) {
-			held[key] = condition{phase: beforeStep, step: by.step, ofLife: by.ofLife}
-		}
-	}
-	for key, c := range wanted {
-		if _, isThere := held[key]; !isThere {
-			held[key] = condition{afterStep, by.step, c.unsure || by.unsure, by.ofLife}
-		}
-	}
-}
-
-func (t *timeline) layRules(steps []step) {
+func (t *timeline) layRules() {
+	start, until, wanted := map[client.GroupID][]peerRule{}, map[client.GroupID]condition{}, map[client.GroupID][]held[peerRule]{}
 	for _, g := range t.start.groups {
-		t.rules[g.ID] = t.compile(g.Rules)
-	}
-	type ending struct {
-		step  int
-		rules stepList[client.Rule]
-	}
-	endings := map[client.GroupID][]ending{}
-	for i, s := range steps {
-		for _, ref := range s.Emptied {
-			endings[t.group(ref)] = []ending{{step: i}}
+		wanted[g.ID] = nil
+		for _, r := range g.Rules {
+			start[g.ID] = append(start[g.ID], t.compile(r))
 		}
 	}
-	for i, s := range steps {
+	for i, s := range t.steps {
+		for _, ref := range s.Emptied {
+			until[t.group(ref)] = condition{phase: beforeStep, step: i}
+		}
 		for ref, rules := range s.Rules {
 			g := t.group(ref)
-			if g != anyNewGroup {
-				endings[g] = nil // Terraform may plan one resource several times.
+			for _, r := range rules.Known {
+				wanted[g] = append(wanted[g], held[peerRule]{t.compile(r), condition{phase: afterStep, step: i, unsure: g == unknownGroup}})
 			}
-			endings[g] = append(endings[g], ending{i, rules})
-		}
-	}
-	for g, all := range endings {
-		if t.rules[g] == nil {
-			t.rules[g] = map[peerRule]condition{}
-		}
-		for _, e := range all {
-			wanted := t.compile(e.rules.Known)
 			for _, d := range []policy.Direction{policy.Ingress, policy.Egress} {
-				if e.rules.Partial { // Its peer is no rule's, so it is new even to a group that allows everything now.
-					wanted[peerRule{policy.Rule{Direction: d, Proto: policy.AnyProto, Hi: lastPort}, anyPeer}] = condition{unsure: true}
+				if rules.Partial { // Its peer is no rule's, so it is new even to a group that allows everything now.
+					everything := peerRule{policy.Rule{Direction: d, Proto: policy.AnyProto, Hi: lastPort}, anyPeer}
+					wanted[g] = append(wanted[g], held[peerRule]{everything, condition{phase: afterStep, step: i, unsure: true}})
 				}
 			}
-			change(t.rules[g], wanted, condition{step: e.step}, func(peerRule) bool { return g != anyNewGroup })
 		}
+	}
+	for g := range wanted {
+		t.rules[g] = lay(start[g], func(peerRule) condition { return until[g] }, wanted[g])
 	}
 }
 
-// anyPeer is that of a rule which is not known yet.
-const anyPeer client.GroupID = "*"
-
-func (t *timeline) layMembers(steps []step) {
-	byName, byPolicy := map[string]client.VMID{}, map[client.GroupID]bool{}
+// layVMs returns the step of each VM that has one.
+func (t *timeline) layVMs() map[client.VMID]int {
+	stepOf := map[client.VMID]int{}
 	for _, v := range t.start.vms {
 		address, _ := ruletext.ParseCIDR(v.Address)
-		e := &endpoint{name: "VM " + v.Name, address: address.Addr, groups: map[client.GroupID]condition{}}
-		for _, g := range v.Groups {
-			e.groups[g] = condition{}
-		}
-		t.vms[v.ID], byName[fold.Text(v.Name)] = e, v.ID
+		t.vms[v.ID], t.vmIDs[fold.Text(v.Name)] = &endpoint{name: "VM " + v.Name, address: address.Addr}, v.ID
 	}
+	// Terraform says nothing of a tainted VM. A new one's namesake must be that, unless a step of its own says what becomes of it.
+	for i, s := range t.steps {
+		if namesake := t.vmIDs[cmp.Or(s.VM, &stepVM{}).Name]; namesake != "" && s.VM.ID == "" {
+			stepOf[namesake], t.vms[namesake].deleted = i, true
+		}
+	}
+	for i, s := range t.steps {
+		if s.VM == nil {
+			continue
+		}
+		v := cmp.Or(s.VM.ID, client.VMID(fmt.Sprint("of step ", i)))
+		if t.vms[v] == nil {
+			t.vms[v] = &endpoint{name: "VM " + cmp.Or(s.VM.Name, "(new)")}
+		}
+		stepOf[v], t.vms[v].made, t.vms[v].deleted = i, s.VM.Made, s.VM.Deleted
+		if !s.VM.Deleted {
+			t.vmIDs[s.VM.Name] = v
+		}
+	}
+	return stepOf
+}
+
+func (t *timeline) layMembers(stepOf map[client.VMID]int) {
+	type policyStep struct {
+		group   client.GroupID
+		members stepList[client.VMID]
+		step    int
+	}
+	var policies []policyStep
+	byPolicy, policyEnds, start := map[client.GroupID]bool{}, map[client.GroupID]condition{}, map[client.VMID][]client.GroupID{}
 	for i := range t.start.groups {
 		byPolicy[t.start.groups[i].ID] = policyHasMembers(&t.start.groups[i])
 	}
-	vmSteps, memberSteps := map[client.VMID]int{}, map[client.GroupID]int{}
-	for i, s := range steps {
-		if s.VM != nil {
-			vmSteps[cmp.Or(byName[fold.Text(s.VM.Ref)], s.VM.Ref, client.VMID(fmt.Sprint("of step ", i)))] = i
+	for i, s := range t.steps {
+		for _, ref := range slices.Sorted(maps.Keys(s.Members)) {
+			policies = append(policies, policyStep{t.group(ref), s.Members[ref], i})
 		}
-		for ref := range s.Members {
-			memberSteps[ref] = i
+		for _, ref := range s.Vacated {
+			policyEnds[t.group(ref)] = condition{phase: beforeStep, step: i}
 		}
 	}
-	for ref, i := range vmSteps {
-		s, wanted := steps[i].VM, map[client.GroupID]condition{}
-		isNew := t.vms[ref] == nil
-		if isNew {
-			t.vms[ref] = &endpoint{name: "VM " + string(ref), groups: map[client.GroupID]condition{}}
-		}
-		for _, g := range s.Groups {
-			wanted[t.group(g)] = condition{unsure: g == ""}
-		}
-		change(t.vms[ref].groups, wanted, condition{step: i, ofLife: isNew || s.Deleted}, func(g client.GroupID) bool { return !byPolicy[g] })
+	for _, v := range t.start.vms {
+		start[v.ID] = v.Groups
 	}
-	for ref, i := range memberSteps {
-		t.layGroup(t.group(ref), steps[i].Members[ref], i)
+	for v, e := range t.vms {
+		var wanted []held[client.GroupID]
+		i, hasStep := stepOf[v]
+		ofLife := e.address == 0 || e.deleted
+		if hasStep && !e.deleted {
+			for _, g := range t.steps[i].VM.Groups {
+				wanted = append(wanted, held[client.GroupID]{t.group(g), condition{afterStep, i, g == "", ofLife}})
+			}
+		}
+		for _, p := range policies {
+			if _, listed := slices.BinarySearch(p.members.Known, v); listed || p.members.Partial && !e.deleted && (e.made || t.reading == asAny) {
+				wanted = append(wanted, held[client.GroupID]{p.group, condition{phase: afterStep, step: p.step, unsure: !listed}})
+			}
+		}
+		e.groups = lay(start[v], func(g client.GroupID) condition {
+			if end, ends := policyEnds[g]; ends || !hasStep || byPolicy[g] && !e.deleted {
+				return end
+			}
+			return condition{phase: beforeStep, step: i, ofLife: ofLife}
+		}, wanted)
 	}
 }
 
-// layGroup gives a group the members of a policy. Those that are not known yet are new VMs.
-func (t *timeline) layGroup(g client.GroupID, members stepList[client.VMID], step int) {
-	for v := range t.start.members[g] {
-		if _, stays := slices.BinarySearch(members.Known, v); !stays {
-			t.vms[v].groups[g] = condition{phase: beforeStep, step: step}
+// layFloating passes over new VMs, whose own steps come first.
+func (t *timeline) layFloating() {
+	type address struct{}
+	until, wanted := map[client.VMID]condition{}, map[client.VMID][]held[address]{}
+	for i, s := range t.steps {
+		move := s.Floating
+		if move == nil {
+			continue
+		}
+		until[move.From] = condition{phase: beforeStep, step: i}
+		to := cmp.Or(t.vmIDs[fold.Text(move.To)], client.VMID(fold.Text(move.To)))
+		for v, e := range t.vms {
+			switch {
+			case move.To != "" && v == to, move.ToUnknown && v == move.From && e.made:
+				wanted[v] = append(wanted[v], held[address]{condition: condition{phase: afterStep, step: i}})
+			case move.ToUnknown && t.reading == asAny && !e.deleted:
+				wanted[v] = append(wanted[v], held[address]{condition: condition{phase: afterStep, step: i, unsure: true}})
+			}
 		}
 	}
-	for _, v := range members.Known {
-		if e := t.vms[v]; e != nil && !t.start.members[g][v] {
-			e.groups[g] = condition{phase: afterStep, step: step}
+	for _, v := range t.start.vms {
+		var start []address
+		if v.FloatingAddress != "" {
+			start = []address{{}}
+		}
+		for _, h := range lay(start, func(address) condition { return until[v.ID] }, wanted[v.ID]) {
+			t.vms[v.ID].called = append(t.vms[v.ID].called, h.condition)
 		}
 	}
-	if members.Partial {
-		t.vms[client.VMID("in "+g)] = &endpoint{name: "a new VM", groups: map[client.GroupID]condition{g: {phase: afterStep, step: step, unsure: g == anyNewGroup}}}
+	for _, e := range t.vms {
+		if e.called == nil {
+			e.called = []condition{{}}
+		}
 	}
 }
 

@@ -19,14 +19,25 @@ import (
 type step struct {
 	// What names the resource to the user.
 	What string
-	// Rules has all that some groups are to allow. Emptied groups lose theirs, unless another step gives them some.
+	// Resource is the same each time that Terraform plans one resource. It is empty if the step ends nothing, and so may be counted twice.
+	Resource string `json:",omitempty"`
+	// Emptied groups lose their rules, but for those that the Rules of any step give them.
 	Rules   map[client.GroupID]stepList[client.Rule] `json:",omitempty"`
 	Emptied []client.GroupID                         `json:",omitempty"`
-	// Members has all that some groups are to have.
-	Members map[client.GroupID]stepList[client.VMID] `json:",omitempty"`
-	Renames map[client.GroupID]string                `json:",omitempty"`
-	VM      *stepVM                                  `json:",omitempty"`
-	Blocks  []stepBlocks                             `json:",omitempty"`
+	// Vacated groups likewise lose their members.
+	Members  map[client.GroupID]stepList[client.VMID] `json:",omitempty"`
+	Vacated  []client.GroupID                         `json:",omitempty"`
+	Renames  map[client.GroupID]string                `json:",omitempty"`
+	VM       *stepVM                                  `json:",omitempty"`
+	Floating *stepFloating                            `json:",omitempty"`
+	Blocks   []stepBlocks                             `json:",omitempty"`
+}
+
+// hasUnknownReference reports whether the readings of a step differ.
+func (s step) hasUnknownReference() bool {
+	_, ofUnknown := s.Rules[""]
+	return ofUnknown || s.VM != nil && slices.Contains(s.VM.Groups, "") || s.Floating != nil && s.Floating.ToUnknown ||
+		slices.ContainsFunc(slices.Collect(maps.Values(s.Members)), func(members stepList[client.VMID]) bool { return members.Partial })
 }
 
 // stepList is Partial if it will have more than the plan knows.
@@ -37,9 +48,17 @@ type stepList[T any] struct {
 
 // stepVM has the groups that a VM is to be in, but for those whose members a policy has. A VM that is replaced counts as the same.
 type stepVM struct {
-	Ref     client.VMID
-	Groups  []client.GroupID
-	Deleted bool `json:",omitempty"`
+	// ID is empty for a new VM. Name is folded.
+	ID            client.VMID
+	Name          string
+	Groups        []client.GroupID
+	Made, Deleted bool `json:",omitempty"`
+}
+
+// stepFloating moves an address. Either VM may be none.
+type stepFloating struct {
+	From, To  client.VMID
+	ToUnknown bool `json:",omitempty"`
 }
 
 type stepBlocks struct {
@@ -49,59 +68,83 @@ type stepBlocks struct {
 
 // stepper is a model whose writes alter verdicts. For a destroy, the model is nil.
 type stepper[M any] interface {
-	step(was *M, replaces string) step
+	steps(was *M, replaces string) []step
 }
 
 var (
-	_ stepper[group]        = (*group)(nil)
-	_ stepper[ruleSet]      = (*ruleSet)(nil)
-	_ stepper[vm]           = (*vm)(nil)
-	_ stepper[groupPolicy]  = (*groupPolicy)(nil)
-	_ stepper[blocklist]    = (*blocklist)(nil)
-	_ stepper[formerBlocks] = (*formerBlocks)(nil)
+	_ stepper[group]           = (*group)(nil)
+	_ stepper[ruleSet]         = (*ruleSet)(nil)
+	_ stepper[vm]              = (*vm)(nil)
+	_ stepper[floatingAddress] = (*floatingAddress)(nil)
+	_ stepper[groupPolicy]     = (*groupPolicy)(nil)
+	_ stepper[blocklist]       = (*blocklist)(nil)
+	_ stepper[formerBlocks]    = (*formerBlocks)(nil)
 )
 
-func (g *group) step(was *group, _ string) step {
-	if g == nil || was == nil || g.Name.IsUnknown() {
-		return step{}
+func (g *group) steps(was *group, _ string) []step {
+	if g == nil || was == nil || g.Name.IsUnknown() || g.Name.Equal(was.Name) {
+		return nil
 	}
-	return step{Renames: map[client.GroupID]string{was.id(): g.Name.ValueString()}}
+	return []step{{Renames: map[client.GroupID]string{was.id(): g.Name.ValueString()}}}
 }
 
 func stepRules(lines types.Map) stepList[client.Rule] {
 	return stepList[client.Rule]{parseRules(lines), lines.IsUnknown()}
 }
 
-func (s *ruleSet) step(was *ruleSet, _ string) step {
-	made := step{What: "the palisade_rules of group " + cmp.Or(cmp.Or(s, was).Group.ValueString(), "(new)")}
-	if was != nil {
-		made.Emptied = []client.GroupID{client.GroupID(was.ID.ValueString())}
-	}
+// steps has a second for a create. That may replace a tainted resource, or come first in any replacement, and then both sets are in force.
+func (s *ruleSet) steps(was *ruleSet, _ string) []step {
+	ofGroup := " of group " + cmp.Or(cmp.Or(s, was).Group.ValueString(), "(new)")
+	made := step{What: "the palisade_rules" + ofGroup}
 	if s != nil {
 		made.Rules = map[client.GroupID]stepList[client.Rule]{s.plannedGroup(): stepRules(s.Rules)}
 	}
-	return made
+	switch {
+	case was != nil:
+		made.Resource, made.Emptied = "rules "+was.ID.ValueString()+was.SetID.ValueString(), []client.GroupID{client.GroupID(was.ID.ValueString())}
+		if s == nil {
+			made.What = "the destroy of " + made.What
+		}
+	case s.plannedGroup() != "":
+		return []step{made, {What: "the destroy of the former palisade_rules" + ofGroup, Emptied: []client.GroupID{s.plannedGroup()}}}
+	}
+	return []step{made}
 }
 
-func (v *vm) step(was *vm, replaces string) step {
+func (v *vm) steps(was *vm, replaces string) []step {
 	name := cmp.Or(v, was).Name.ValueString()
-	made := &stepVM{Ref: client.VMID(cmp.Or(cmp.Or(was, &vm{}).ID.ValueString(), replaces, name)), Deleted: v == nil}
+	made := &stepVM{ID: cmp.Or(cmp.Or(was, &vm{}).id(), client.VMID(replaces)), Name: fold.Text(name), Made: was == nil, Deleted: v == nil}
 	if v != nil {
 		if made.Groups = v.groups(); v.Groups.IsUnknown() {
 			made.Groups = []client.GroupID{""}
 		}
 	}
-	return step{What: "the palisade_vm " + cmp.Or(name, "(new)"), VM: made}
+	return []step{{What: "the palisade_vm " + cmp.Or(name, "(new)"), Resource: cmp.Or(string(made.ID), made.Name), VM: made}}
 }
 
-func (p *groupPolicy) step(was *groupPolicy, _ string) step {
+func (f *floatingAddress) steps(was *floatingAddress, _ string) []step {
+	made := step{What: "the palisade_floating_address " + cmp.Or(cmp.Or(was, f).ID.ValueString(), "(new)"), Floating: new(stepFloating)}
+	if was != nil {
+		made.Resource, made.Floating.From = "address "+was.ID.ValueString(), client.VMID(was.VMID.ValueString())
+	}
+	if f != nil {
+		made.Floating.To, made.Floating.ToUnknown = client.VMID(f.VM.ValueString()), f.VM.IsUnknown()
+	}
+	return []step{made}
+}
+
+// steps ends nothing in a group that the policy takes over, since it would refuse to.
+func (p *groupPolicy) steps(was *groupPolicy, _ string) []step {
 	made := step{What: "the palisade_policy", Rules: map[client.GroupID]stepList[client.Rule]{}, Members: map[client.GroupID]stepList[client.VMID]{}}
 	p = cmp.Or(p, &groupPolicy{})
 	groups, unknown := p.groups(), p.Groups.IsUnknown()
 	for key, g := range cmp.Or(was, &groupPolicy{}).groups() {
-		made.Rules[client.GroupID(key)] = stepList[client.Rule]{Partial: unknown}
+		made.Resource, made.Emptied = was.SetID.ValueString(), append(made.Emptied, client.GroupID(key))
 		if _, stays := groups[key]; !g.members.IsNull() || !stays && !unknown && key != defaultGroup {
-			made.Members[client.GroupID(key)] = stepList[client.VMID]{Partial: unknown}
+			made.Vacated = append(made.Vacated, client.GroupID(key))
+		}
+		if unknown {
+			made.Rules[client.GroupID(key)] = stepList[client.Rule]{Partial: true}
 		}
 	}
 	if unknown {
@@ -113,10 +156,10 @@ func (p *groupPolicy) step(was *groupPolicy, _ string) step {
 			made.Members[client.GroupID(key)] = stepList[client.VMID]{g.memberIDs(), !g.knowsMembers()}
 		}
 	}
-	return made
+	return []step{made}
 }
 
-func (l *blocklist) step(was *blocklist, _ string) step {
+func (l *blocklist) steps(was *blocklist, _ string) []step {
 	made := step{What: "the palisade_blocklist"}
 	for _, s := range cmp.Or(l, was).sets() {
 		if l == nil {
@@ -124,14 +167,14 @@ func (l *blocklist) step(was *blocklist, _ string) step {
 		}
 		made.Blocks = append(made.Blocks, stepBlocks{s.list(s.listed().except(nil)), s.lines.IsUnknown()})
 	}
-	return made
+	return []step{made}
 }
 
-func (*formerBlocks) step(was *formerBlocks, _ string) step {
-	return step{What: "the palisade_blocks", Blocks: []stepBlocks{{BlockList: was.set().list(nil)}}}
+func (*formerBlocks) steps(was *formerBlocks, _ string) []step {
+	return []step{{What: "the palisade_blocks", Blocks: []stepBlocks{{BlockList: was.set().list(nil)}}}}
 }
 
-// warnOfLeak logs a step, and warns once if it and those before it could let a packet through that both ends of the plan deny.
+// warnOfLeak logs a step, and warns if it and those before it could let a packet through that both ends of the plan deny. It does so once for each reading.
 // The resource that is planned last sees them all.
 func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
 	l := &c.planLog
@@ -140,7 +183,7 @@ func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
 	if l.applying {
 		return nil
 	}
-	if err := l.add(planEntry{Step: &s}); err != nil || l.warned || s.What == "" || len(l.steps) < 2 {
+	if err := l.add(planEntry{Step: &s}); err != nil || l.warned[asNew] || len(l.steps) < 2 {
 		return err
 	}
 	if l.start == nil {
@@ -153,20 +196,26 @@ func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
 		}
 		l.start = start
 	}
-	found := findLeak(l.start, l.steps)
+	summary, caveat, r := "This plan can let through what both configurations deny", "", asNew
+	found := findLeak(l.start, l.steps, r)
+	if found == nil && !l.warned[asAny] && slices.ContainsFunc(l.steps, step.hasUnknownReference) {
+		summary, r = "This plan cannot be checked in full for leaks", asAny
+		caveat = "It refers to a group or a VM that is not known until the apply. If each such reference is only to one that this plan makes, nothing is amiss. Otherwise the following may be true.\n\n"
+		found = findLeak(l.start, l.steps, r)
+	}
 	if found == nil {
 		return nil
 	}
 	early, late := l.steps[found.early], l.steps[found.late]
 	advice := "Keep the groups with their rules and members in one palisade_policy, which applies them as one change, and give their VMs groups = []."
-	if early.Blocks != nil || late.Blocks != nil {
-		advice = "A palisade_policy applies rules and members as one change, but has no blocks."
+	if early.Blocks != nil || late.Blocks != nil || early.Floating != nil || late.Floating != nil {
+		advice = "A palisade_policy applies rules and members as one change, but has no blocks or addresses."
 	}
-	c.warn("This plan can let through what both configurations deny",
-		"Terraform applies each resource as a change of its own. If it applies %s before %s, then %s can pass in between, and goes on passing if the apply fails there.\n\n"+
+	c.warn(summary,
+		"%[5]sTerraform applies each resource as a change of its own. If it applies %[1]s before %s, then %s can pass in between, and goes on passing if the apply fails there.\n\n"+
 			"%s For this plan, apply %[2]s first, with -target. The provider is not told of the order that depends_on gives, and assumes the worst of a value that is not known yet.",
-		l.start.withNames(early.What), l.start.withNames(late.What), found.flow, advice)
-	return l.add(planEntry{Warned: true})
+		l.start.withNames(early.What), l.start.withNames(late.What), found.flow, advice, caveat)
+	return l.add(planEntry{Warned: &r})
 }
 
 // withNames puts a group's name in place of its id at the end of a text.

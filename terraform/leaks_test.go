@@ -85,7 +85,7 @@ func (t toyTenant) after(steps []step, made int) toyTenant {
 			t.rules[g] = rules.Known
 		}
 		if s.VM != nil {
-			t.groups[s.VM.Ref] = s.VM.Groups
+			t.groups[s.VM.ID] = s.VM.Groups
 		}
 		for _, set := range s.Blocks {
 			t.blocks = set.Blocks
@@ -152,14 +152,14 @@ func TestALeakIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{}, d.toyBlocks()}
 		steps := []step{{Blocks: []stepBlocks{{BlockList: client.BlockList{Blocks: d.toyBlocks(), By: client.RoleTenant}}}}}
 		for _, g := range toyGroups {
-			tenant.rules[g], steps = d.toyRules(), append(steps, step{Rules: map[client.GroupID]stepList[client.Rule]{g: {Known: d.toyRules()}}})
+			tenant.rules[g], steps = d.toyRules(), append(steps, step{Emptied: []client.GroupID{g}, Rules: map[client.GroupID]stepList[client.Rule]{g: {Known: d.toyRules()}}})
 		}
 		for _, v := range []client.VMID{"a", "b", "c"} {
-			tenant.groups[v], steps = d.toyGroups(), append(steps, step{VM: &stepVM{Ref: v, Groups: d.toyGroups()}})
+			tenant.groups[v], steps = d.toyGroups(), append(steps, step{VM: &stepVM{ID: v, Groups: d.toyGroups()}})
 		}
 		d.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 		for n := 1; n <= 4; n++ {
-			found, can := findLeak(tenant.picture(), steps[:n]), tenant.canLeak(steps[:n])
+			found, can := findLeak(tenant.picture(), steps[:n], asNew), tenant.canLeak(steps[:n])
 			if (found != nil) != can {
 				t.Fatalf("seed %d: after %d steps the search finds %+v", seed, n, found)
 			}

@@ -30,15 +30,15 @@ type planLog struct {
 type planned struct {
 	claims []claim
 	steps  []step
-	warned bool
+	warned [asAny + 1]bool
 }
 
 // planEntry has one field set.
 type planEntry struct {
-	Claim   *claim `json:",omitempty"`
-	Step    *step  `json:",omitempty"`
-	Warned  bool   `json:",omitempty"`
-	Applied bool   `json:",omitempty"`
+	Claim   *claim   `json:",omitempty"`
+	Step    *step    `json:",omitempty"`
+	Warned  *reading `json:",omitempty"`
+	Applied bool     `json:",omitempty"`
 }
 
 // add logs an entry, and then reads all that is new. So of any two entries, the later one's writer sees both. The caller holds mu.
@@ -69,8 +69,8 @@ func (l *planLog) add(entry planEntry) error {
 			l.claims = append(l.claims, *e.Claim)
 		case e.Step != nil:
 			l.steps = append(l.steps, *e.Step)
-		case e.Warned:
-			l.warned = true
+		case e.Warned != nil:
+			l.warned[*e.Warned] = true
 		case e.Applied: // One run may go on to make another plan, as `tofu test` does.
 			l.planned, l.start = planned{}, nil
 		}

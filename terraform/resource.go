@@ -194,7 +194,9 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 // planStep follows the plan of any change. For a destroy, m is nil.
 func (r *managed[M, P]) planStep(ctx context.Context, c *call, m, was *M, replaces string) {
 	if s, ok := any(m).(stepper[M]); ok && !c.diagnostics.HasError() {
-		report(c.diagnostics, "Cannot plan palisade_"+r.name, warnOfLeak(ctx, c, s.step(was, replaces)))
+		for _, each := range s.steps(was, replaces) {
+			report(c.diagnostics, "Cannot plan palisade_"+r.name, warnOfLeak(ctx, c, each))
+		}
 	}
 }
 

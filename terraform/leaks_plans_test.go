@@ -1,0 +1,102 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+const unchecked = "cannot be checked in full for leaks"
+
+// Each plan is one that is more than updates of known values.
+func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
+	const (
+		world, office = `"ingress udp/22 from 0.0.0.0/0" = ""`, `"ingress udp/22 from 192.0.2.0/24" = ""`
+		calls, hears  = `"egress udp/22 to g" = ""`, `"ingress udp/22 from g" = ""`
+		inG, inH      = "groups = [palisade_group.g.id]", "groups = [palisade_group.h.id]"
+	)
+	rules := func(label, group, lines string) string {
+		return fmt.Sprintf("\nresource \"palisade_rules\" %q {\n group = palisade_group.%s\n rules = { %s }%s\n}", label, group, lines, createFirst)
+	}
+	bare := func(name string) string {
+		return fmt.Sprintf("\nresource \"palisade_group\" %q { name = %[1]q }", name)
+	}
+	floating := func(vm string) string {
+		return fmt.Sprintf("\nresource \"palisade_floating_address\" \"f\" {\n pool = %q\n vm = %s\n}", floatingPool, vm)
+	}
+	lateValue := func(value string) string { return "\nresource \"terraform_data\" \"late\" { input = " + value + " }" }
+	pair, db := bare("g")+vmWith("a", inG)+vmWith("b", inG), vmWith("db", noGroups)
+	twoGroups := bare("g") + bare("h") + vmWith("a", inG) + vmWith("b", inH)
+	const toAll, fromAll = `"egress udp/22 to 0.0.0.0/0" = ""`, world
+	const hearsWeb = `db = { members = [palisade_vm.db.id], rules = { "ingress udp/22 from web" = "" } }` + "\n"
+
+	for name, c := range map[string]struct {
+		before, taint string
+		// after has the warning of each plan that is made from there.
+		after map[string]string
+	}{
+		"rules that pass to another resource": {pair + rules("r", "g.id", calls), "", map[string]string{
+			pair + rules("s", "g.id", hears): leaks, pair + rules("r", "g.id", hears): "", pair + rules("s", "g.id", calls): "",
+		}},
+		"tainted rules": {pair + rules("r", "g.id", calls), "palisade_rules.r", map[string]string{
+			pair + rules("r", "g.id", hears): leaks, pair + rules("r", "g.id", calls): "",
+		}},
+		"rules that swap their groups": {twoGroups + vmWith("c", inG) + rules("r", "g.id", toAll) + rules("s", "h.id", `"ingress udp/22 from h" = "", `+hears), "", map[string]string{
+			twoGroups + vmWith("c", inG) + rules("r", "h.id", "") + rules("s", "g.id", fromAll): leaks,
+		}},
+		"a name that passes to a new VM": {groupWith("g", office) + vmWith("a", inG), "", map[string]string{
+			groupWith("g", world) + vmCalled("a", "b", noGroups) + vmCalled("new", "a", inG+"\n depends_on = [palisade_vm.a]") + "\nresource \"terraform_data\" \"x\" {}": leaks,
+		}},
+		"a new group by id and by name": {vmWith("a", "") + db, "", map[string]string{
+			bare("g") + rules("r", "g.id", `"ingress udp/22 from default" = ""`) + vmWith("a", "") + vmWith("db", "groups = [palisade_group.g.name]") + blocksOf("ingress udp/22"): leaks,
+			policyWith("g = { rules = { "+world+" } }") + vmWith("a", "") + vmWith("db", "groups = [palisade_policy.p.group_ids.g]") + blocksOf("ingress udp/22"):                  leaks,
+		}},
+		"an old group that is known late": {groupWith("g", world) + db, "", map[string]string{
+			groupWith("g", office) + lateValue("palisade_group.g.id") + vmWith("db", "groups = [terraform_data.late.output]"):  unchecked,
+			groupWith("g", office) + bare("h") + vmWith("db", "groups = distinct([palisade_group.g.id, palisade_group.h.id])"): unchecked,
+			groupWith("g", world) + groupWith("h", office) + vmWith("db", inH):                                                 "",
+		}},
+		"a new member that has groups of its own": {db + policyWith(hearsWeb+"web = { members = [] }"), "", map[string]string{
+			db + vmWith("a", "") + policyWith(hearsWeb+"web = { members = [palisade_vm.a.id] }") + blocksOf("ingress udp/22"): leaks,
+			db + vmWith("a", "") + policyWith(hearsWeb+"web = { members = [palisade_vm.a.id] }"):                              "",
+		}},
+		"an old member that is known late": {db + vmWith("a", "") + policyWith(hearsWeb+"web = { members = [] }"), "", map[string]string{
+			db + vmWith("a", noGroups) + lateValue("palisade_vm.a.id") + policyWith(hearsWeb+"web = { members = [terraform_data.late.output] }"): unchecked,
+		}},
+		"a block of a new VM's network": {groupWith("g", calls+", "+hears), "", map[string]string{
+			groupWith("g", calls+", "+hears) + vmWith("a", inG) + vmWith("b", inG) + strings.Replace(blocksOf("10.0.0.0/8"), "{", "{\n cover_own_vms = true", 1): leaks,
+		}},
+		"a floating address that comes": {groupWith("g", world) + vmWith("a", inG), "", map[string]string{
+			groupWith("g", office) + vmWith("a", inG) + floating("palisade_vm.a.id"):           leaks,
+			groupWith("g", world+", "+hears) + vmWith("a", inG) + floating("palisade_vm.a.id"): "",
+		}},
+		"a floating address that goes": {groupWith("g", office) + vmWith("a", inG) + floating("palisade_vm.a.name"), "", map[string]string{
+			groupWith("g", world) + vmWith("a", inG) + floating("null"):                                      leaks,
+			groupWith("g", world) + vmWith("a", inG+"\n user_data = \"new\"") + floating("palisade_vm.a.id"): "",
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			w.write(c.before)
+			if w.tofu("apply"); c.taint != "" {
+				w.tofu("taint", c.taint)
+			}
+			for config, want := range c.after {
+				w.write(config)
+				if out := w.tofu("plan"); !strings.Contains(out, want) || want == "" && (strings.Contains(out, leaks) || strings.Contains(out, unchecked)) {
+					t.Errorf("for %s\nthe plan should warn %q, and is:\n%s", config, want, out)
+				}
+			}
+		})
+	}
+}
+
+func TestATokenThatIsLimitedToGroupsCanPlanSeveralChanges(t *testing.T) {
+	w := withGroups(t)
+	w.write(rulesOf("r", "a", openRule) + vmWith("v", `groups = ["a"]`))
+	if out, err := w.commandAs(client.TokenSpec{Role: client.RoleTenant, Groups: []client.GroupID{"a"}}, "apply").CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}
