@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -183,4 +184,11 @@ func TestAListThatCoversTheTenantsVMsIsRefusedUnlessAskedFor(t *testing.T) {
 	w.fails("apply", late("10.64.0.0/24")+blocksOf("192.0.2.0/24", "${terraform_data.late.output}"), "10.64.0.0/24", "cover_own_vms")
 	w.blocks("192.0.2.0/24")
 	w.apply(strings.Replace(feed, "{", "{\n cover_own_vms = true", 1))
+}
+
+func TestLiftedBlocksAreSentWithNoDescriptions(t *testing.T) {
+	s := blockSet{lines: mapOf(map[string]string{"192.0.2.1": "scanner"})}
+	if sent := string(must(json.Marshal(blockSet{}.amend(s, false)))); !strings.Contains(sent, "192.0.2.1") || strings.Contains(sent, "scanner") {
+		t.Errorf("it sends %s", sent)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 const unchecked = "cannot be checked in full for leaks"
@@ -47,7 +48,8 @@ func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
 			twoGroups + vmWith("c", inG) + rules("r", "h.id", "") + rules("s", "g.id", fromAll): leaks,
 		}},
 		"a name that passes to a new VM": {groupWith("g", office) + vmWith("a", inG), "", map[string]string{
-			groupWith("g", world) + vmCalled("a", "b", noGroups) + vmCalled("new", "a", inG+"\n depends_on = [palisade_vm.a]") + "\nresource \"terraform_data\" \"x\" {}": leaks,
+			strings.Replace(groupWith("g", world), "rules =", "depends_on = [palisade_vm.new]\n rules =", 1) +
+				vmCalled("a", "b", noGroups) + vmCalled("new", "a", inG+"\n depends_on = [palisade_vm.a]"): leaks,
 		}},
 		"a new group by id and by name": {vmWith("a", "") + db, "", map[string]string{
 			bare("g") + rules("r", "g.id", `"ingress udp/22 from default" = ""`) + vmWith("a", "") + vmWith("db", "groups = [palisade_group.g.name]") + blocksOf("ingress udp/22"): leaks,
@@ -99,4 +101,13 @@ func TestATokenThatIsLimitedToGroupsCanPlanSeveralChanges(t *testing.T) {
 	if out, err := w.commandAs(client.TokenSpec{Role: client.RoleTenant, Groups: []client.GroupID{"a"}}, "apply").CombinedOutput(); err != nil {
 		t.Errorf("%v:\n%s", err, out)
 	}
+}
+
+// Terraform says nothing of a tainted VM, and its successor has another name.
+func TestKnownAPlanDoesNotWarnOfATaintedVMThatMeetsAWiderRule(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(groupWith("g", "") + vmWith("a", "groups = [palisade_group.g.id]"))
+	w.tofu("taint", "palisade_vm.a")
+	w.write(groupWith("g", `"`+openRule+`" = ""`) + vmCalled("a", "b", noGroups))
+	known.Issue(t, !strings.Contains(w.tofu("plan"), leaks))
 }

@@ -301,3 +301,17 @@ func TestASavedPlanDeletesAReplacedVMBesideOneThatHasNeverRun(t *testing.T) {
 	w.tofu("apply", "saved")
 	w.hasVMs("b", "spare")
 }
+
+func TestADeposedVMStaysWhateverBecomesOfItsFailedSuccessor(t *testing.T) {
+	var failing atomic.Bool
+	w, old := withGuest(t, &failing)
+	failing.Store(true)
+	w.fails("apply", vmCalled("a", "b", "stopped = true"+createFirst), "cannot be fetched")
+	must(w.DeleteVM(t.Context(), "b"))
+	for _, config := range []string{vmCalled("a", "c", "stopped = true"+createFirst), vmCalled("a", "d", "stopped = true"), vmWith("a", "")} {
+		w.fails("apply", config)
+		if w.vm(old).Stopped {
+			t.Fatalf("the old VM was stopped by %s", config)
+		}
+	}
+}

@@ -44,7 +44,7 @@ A test compares the search with a trial of every subset of steps, on 3,000 drawn
 
 It can warn of a plan that cannot leak in three ways, none of which a provider can avoid. It is not told of `depends_on`. A value may be unknown. And it is not told which resource is the last, so a later one may allow the flow for good.
 Each step lays the whole plan over the tenant again. With 600 changed VMs and 7,750 blocks, a plan took 15 s, against 7 s with no change (one run each, on three busy cores).
-It does not judge power or floating addresses, which are no part of a verdict.
+It does not judge power. [Its first form missed several leaks](../bugs/terraform/terraform-warning-missed-leaks.md), among them those of floating addresses.
 
 ## Limits and deposed VMs
 
@@ -57,9 +57,13 @@ A rename to a name that is taken used to pass the plan, since the same apply mig
 
 ## The notes that remain
 
-| note | why |
-| --- | --- |
-| What the plan does so far | Only for refusals and the warning. No write depends on it. |
-| Names that the plan passes on; VMs that it replaces together | They make a plan show an update, or refuse it. |
-| Rule sets that the run deletes, and VMs that it retires | See [Rule sets](rule-sets.md) and [A replacement that is refused](terraform-replacements.md). Without the note, each takes the safe side. |
-| Limits that the run has given | Under `create_before_destroy`, the old resource's destroy would reset them. The cluster has no place to record whose a limit is. If the destroy comes in a later run, it does reset them, and the next plan shows that. |
+| note | what depends on it | why it stays |
+| --- | --- | --- |
+| What the plan does so far | Refusals and the warning. No write. | Each resource is planned alone. |
+| VMs that the plan replaces together | A refusal. No write. | The same. |
+| Names that the plan passes on | Whether the plan shows an update, and whether an update may follow a name. | Terraform cannot see that an unchanged name means another object. Without the note, the update is refused or the next plan shows it. |
+| Hand-made rules that the plan found to be an outgoing resource's | Whether a create is refused. | Without the note it is refused. |
+| Rule sets that the run deletes | Whether an update writes a listed rule that has left the group since the plan. | The cluster does not keep who took a rule away. Without the note the rule counts as revoked by hand, and stays denied until the next apply. See [Rule sets](rule-sets.md). |
+| VMs that the run retires | Whether a create may delete the retired VM. | The fact is that *this* plan showed the destroy, and a run has no name that the cluster could check. Without the note the create fails once and keeps the VM. See [A replacement that is refused](terraform-replacements.md). |
+
+A lost note thus never grants or deletes. The one whose loss did harm, of the limits that a run had given, [is now a mark in the cluster](../bugs/terraform/terraform-deposed-limits-reset.md).
