@@ -78,11 +78,18 @@ func (d drawer) toyBlocks() []client.Block {
 func (t toyTenant) after(steps []step, made int) toyTenant {
 	t.rules, t.groups = maps.Clone(t.rules), maps.Clone(t.groups)
 	for i, s := range steps {
+		for _, g := range s.Emptied {
+			if made>>i&1 == 1 {
+				t.rules[g] = nil
+			}
+		}
+	}
+	for i, s := range steps {
 		if made>>i&1 == 0 {
 			continue
 		}
 		for g, rules := range s.Rules {
-			t.rules[g] = rules.Known
+			t.rules[g] = slices.Concat(t.rules[g], rules.Known)
 		}
 		if s.VM != nil {
 			t.groups[s.VM.ID] = s.VM.Groups
@@ -153,6 +160,12 @@ func TestALeakIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 		steps := []step{{Blocks: []stepBlocks{{BlockList: client.BlockList{Blocks: d.toyBlocks(), By: client.RoleTenant}}}}}
 		for _, g := range toyGroups {
 			tenant.rules[g], steps = d.toyRules(), append(steps, step{Emptied: []client.GroupID{g}, Rules: map[client.GroupID]stepList[client.Rule]{g: {Known: d.toyRules()}}})
+		}
+		if d.IntN(2) == 0 { // The last group's rules are replaced, by a create and a destroy.
+			whole := &steps[len(steps)-1]
+			destroy := step{Emptied: whole.Emptied}
+			whole.Emptied = nil
+			steps = append(steps, destroy)
 		}
 		for _, v := range []client.VMID{"a", "b", "c"} {
 			tenant.groups[v], steps = d.toyGroups(), append(steps, step{VM: &stepVM{ID: v, Groups: d.toyGroups()}})
