@@ -35,6 +35,8 @@ The shield now trusts no network. An address opens to low TTLs only once the sta
 
 **Measured** on a trial cluster with the kernel filter. A far caller got in 2.8 s after the address was added, a near one at once, and VMs that sent with a TTL of 255 never did. That held in an outage, through a container's published port, and while a host that was cut off missed an opening.
 
+**A changed NAT address** was admitted as soon as the host had joined, and a VM whose agent was paused reached it for 2.5 s. Such a join passed a barrier only in a cluster with a floating pool. Now every join that changes a host's addresses does, and the shield waits for it. The same join uncovered the address that the host had left until its next report, so that now counts as a further address at once.
+
 **A damaged list** used to leave a machine with no table after a flush or a boot, and the next agent then admitted every address that it found. Now it admits none, which locks nobody out.
 
 The rules add two hooks to every host, and the cap adds three calls to each packet for the outside. Their cost has not been measured.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -126,6 +127,31 @@ func (w *write) setExposed(h *host, exposed, sheltered []policy.Addr) (changes [
 		return nil
 	}
 	return w.closeReported()
+}
+
+// routedAddresses are a host's tunnel and NAT addresses, in order, or none before its first session.
+func (s *State) routedAddresses(host id.Host) []policy.Addr {
+	h := s.ledger.Host(host)
+	if h == nil || h.Latest == 0 {
+		return nil
+	}
+	return sortedSet([]policy.Addr{h.Tunnel.Addr, cmp.Or(h.NAT, h.Tunnel.Addr)})
+}
+
+// followRoute comes after a join. If that changed the host's addresses, every host must acknowledge it, since the host's shield waits for that.
+// The host may still have those that it has left, and take calls there, so they count as further ones until its next report.
+func (w *write) followRoute(host id.Host, was []policy.Addr) {
+	now := w.routedAddresses(host)
+	if was == nil || slices.Equal(was, now) {
+		return
+	}
+	h := w.editHost(host)
+	left := slices.DeleteFunc(was, func(a policy.Addr) bool { return slices.Contains(now, a) || slices.Contains(h.Exposed, a) })
+	w.ledger.AwaitNetwork()
+	w.touch(id.Fleet)
+	if changes := w.setExposed(h, h.Exposed, sortedSet(slices.Concat(h.Sheltered, left))); changes != nil {
+		w.record(id.Fleet, strings.Join(changes, ", and "), id.Fleet)
+	}
 }
 
 // uncovered returns what lists those of a host's further addresses that must be closed one by one.

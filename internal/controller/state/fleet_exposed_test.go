@@ -9,11 +9,29 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 func (f *fixture) expose(h id.Host, addrs ...policy.Addr) id.Version {
 	return f.must(Command{Note: &HostNote{Host: h, Exposed: new(append([]policy.Addr{}, addrs...))}}).Version
+}
+
+func TestAHostThatChangesItsNATAddressLeavesNeitherOpen(t *testing.T) {
+	f := newFixture(t, 2, "10.0.0.0/30")
+	h := f.hostAt("192.0.2.1")
+	join := func(nat string) id.Version {
+		f.clear(id.Fleet)
+		was := f.ledger.Host(h)
+		return f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: was.Latest, Tunnel: was.Tunnel, NAT: addr(nat)}}}).Version
+	}
+	join("192.0.2.1")
+	equal(t, "a new address waits for every host", join("192.0.2.77") > f.EnforcedUpTo(id.Fleet), true)
+	join("192.0.2.78")
+	f.State = reload(t, f.State)
+	equal(t, "the old one is closed", new(f.told().Outside).Closes(addr("192.0.2.77")), true)
+	f.expose(h)
+	equal(t, "and once the host reports that it has none", new(f.told().Outside).Closes(addr("192.0.2.77")), false)
 }
 
 func TestAnAddressIsClosedWhileAnyHostReportsIt(t *testing.T) {

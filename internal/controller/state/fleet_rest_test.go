@@ -36,6 +36,7 @@ func (f *fixture) use(p purpose) (used bool) {
 		used = f.ledger.Host(h).Route().RestsFor == 0
 		if len(f.hostIDs)%2 == 0 {
 			f.joinWithNAT(h, 0)
+			f.expose(h) // It reports that it no longer has the address.
 		} else {
 			f.must(Command{RemoveHost: &HostCommand{Host: h}})
 		}

@@ -53,6 +53,7 @@ func (w *write) rollOut(c *rollout.Command) {
 	}
 	tunnel, natAddr, restoring := w.tunnelOf(joining), w.natOf(joining), w.ledger.Restoring()
 	inBackup := w.addressInBackup(joining)
+	routed := w.routedAddresses(joining)
 	outcome := w.ledger.Apply(c)
 	if restoring && outcome.Resumed {
 		w.restAll()
@@ -69,6 +70,9 @@ func (w *write) rollOut(c *rollout.Command) {
 	for _, h := range outcome.Joined {
 		w.judgeFloating(w.editHost(h), h == joining && c.Join.KeptFloating)
 		w.editHost(h).JoinsFrom = policy.Endpoint{}
+	}
+	if !restoring {
+		w.followRoute(joining, routed)
 	}
 	w.indexAddresses(joining)
 	dark := slices.Concat(outcome.Lost, outcome.Returned)

@@ -151,10 +151,11 @@ func (c *Core) ReachableView() (reachable.View, bool) {
 	if c.profile == nil {
 		return reachable.View{}, false
 	}
-	return reachable.View{
-		Recorded: c.recorded.addrs, At: c.recorded.at, Enforced: c.recorded.enforced,
-		Own: c.addresses, Joined: []policy.Addr{c.profile.Tunnel.Addr, c.profile.Network.KnownNAT},
-	}, true
+	joined := []policy.Addr{c.profile.Tunnel.Addr} // Its enrolment waited for every host.
+	if session := id.Version(c.memo.Session); session != 0 && session <= c.recorded.enforced {
+		joined = append(joined, c.profile.NAT)
+	}
+	return reachable.View{Recorded: c.recorded.addrs, At: c.recorded.at, Enforced: c.recorded.enforced, Own: c.addresses, Joined: joined}, true
 }
 
 // watchAddresses runs beside the core, since the kernel may keep a list of addresses waiting while it makes VMs' devices.

@@ -66,7 +66,7 @@ func newSite(t *testing.T) *site {
 }
 
 func (s *site) sendWithTTL(ttl int) {
-	s.ok(s.hub.Net.Do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_default_ttl", []byte(strconv.Itoa(ttl)), 0) }))
+	s.ok(s.hub.Do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_default_ttl", []byte(strconv.Itoa(ttl)), 0) }))
 }
 
 func (s *site) hear(barred []policy.Addr) {
