@@ -39,10 +39,10 @@ func askBridge[Answer any](ctx context.Context, request any, args ...string) (an
 	switch _, ran := errors.AsType[*exec.ExitError](err); {
 	case ctx.Err() != nil:
 		return answer, ctx.Err()
-	case ran && cmd.ProcessState.ExitCode() == 1:
+	case ran && cmd.ProcessState.ExitCode() == 1 && len(out) > 0:
 		return answer, errors.New(strings.TrimSpace(string(out)))
 	case ran:
-		return answer, fmt.Errorf("%s has failed: %w", cmd.Path, err)
+		return answer, fmt.Errorf("%s, which was run as palisade-bridge, has failed: %w", cmd.Path, err)
 	case err != nil:
 		return answer, fmt.Errorf("the data is of a release before 0.6, which only palisade-bridge can read; the packages have that, and `make build` builds it: %w", err)
 	}
@@ -50,6 +50,8 @@ func askBridge[Answer any](ctx context.Context, request any, args ...string) (an
 	if err != nil {
 		return answer, err
 	}
-	err = decoding.Unmarshal(out, &answer)
-	return answer, err
+	if err := decoding.Unmarshal(out, &answer); err != nil {
+		return answer, fmt.Errorf("%s does not answer as palisade-bridge does: %w", cmd.Path, err)
+	}
+	return answer, nil
 }
