@@ -116,9 +116,7 @@ func upgradeCheckCommand() *cobra.Command {
 			if err := f.checkZones(resolvers, zones); err != nil {
 				return err
 			}
-			for _, vmID := range qemu.Displaced(qemuDir(dir)) {
-				f.problem("%s runs on a file that qemu/ no longer shows; unmount what hides it, or save its disk as docs/upgrade.md says", vmID)
-			}
+			f.checkStore(qemuDir(dir))
 			return f.report(cmd.OutOrStdout(), name)
 		},
 	}
@@ -129,6 +127,15 @@ func upgradeCheckCommand() *cobra.Command {
 	natPlan.register(cmd)
 	cmd.AddCommand(checkRulesCommand())
 	return cmd
+}
+
+func (f *findings) checkStore(place string) {
+	for _, vmID := range qemu.Displaced(place) {
+		f.problem("%s runs on a file that qemu/ no longer shows; unmount what hides it, or save its disk as docs/upgrade.md says", vmID)
+	}
+	if qemu.LacksDirectIO(place) {
+		f.problem("it would get no new VM, since the file system of qemu/ lacks O_DIRECT; drain the host, and give it another")
+	}
 }
 
 // checkZones has the operator say which names under .internal the guests get from their resolvers, since no host can tell.
