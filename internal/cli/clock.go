@@ -25,8 +25,9 @@ func clockCommand() *cobra.Command {
 	})
 	start.Long = start.Short + `.
 
-The clock stops only if every machine has rebooted, and most do not agree on how long they were off. TIME is the present time,
-and "now" takes it from this machine. Every rule, block and token that was to end by then ends for good.`
+The clock stops after a restore, until two clocks agree on the time. It also stops if every machine has rebooted, and most do not
+agree on how long they were off. TIME is the present time, and "now" takes it from this machine, so check that first.
+Every rule, block and token that was to end by then ends for good.`
 	start.Example = "  palisade clock start now"
 	return parent("clock", "See the clock by which things end and are billed", show, start)
 }

@@ -54,6 +54,7 @@ type Config struct {
 
 type controller struct {
 	Config
+	boot           string
 	steadyClock    state.SteadyClock
 	replica        *replica.Replica
 	puller         *puller
@@ -143,9 +144,10 @@ func newController(cfg Config) (*controller, error) {
 	c.doubts = make(chan id.Version, 1)
 	c.doubt(doubted)
 	c.sampleDue, c.sampleHeard = make(chan *state.State, 1), newSignal()
-	if c.steadyClock, err = c.nameSteadyClock(); err != nil {
+	if c.boot, err = c.Boot(); err != nil {
 		return nil, err
 	}
+	c.steadyClock = c.nameSteadyClock(uint64(c.Node.ID))
 	c.leadership.Store(new(leadership))
 	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
 	c.contact.replaying = true

@@ -33,9 +33,8 @@ func (c *controller) steady() state.SteadyReading {
 }
 
 // nameSteadyClock gives the same name until the machine reboots, so the log's mark outlasts a restart.
-func (c *controller) nameSteadyClock() (state.SteadyClock, error) {
-	boot, err := c.Boot()
-	return state.SteadyClock(fingerprint.Of(&boot).Then(fingerprint.Sum(c.Node.ID))), err
+func (c *controller) nameSteadyClock(node uint64) state.SteadyClock {
+	return state.SteadyClock(fingerprint.Of(&c.boot).Then(fingerprint.Sum(node)))
 }
 
 // stamp times a command as the leader logs it. It may have been long on its way.
@@ -87,7 +86,7 @@ func (c *controller) clockLoop(ctx context.Context) {
 		if !c.leads() || !c.submissions.current.Load() {
 			continue
 		}
-		cluster := clock.Cluster{Self: uint64(c.Node.ID), Members: map[uint64]bool{}}
+		cluster := clock.Cluster{Self: uint64(c.Node.ID), Members: map[uint64]bool{}, Named: c.nameSteadyClock}
 		for _, m := range c.log.Status().Members {
 			cluster.Members[uint64(m.ID)] = m.Voter
 		}

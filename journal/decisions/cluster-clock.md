@@ -44,9 +44,21 @@ It loads them again by the path that already repaired rules which were ended ear
 
 ## A restore
 
-A restored controller has no marks, and its hosts are suspended until the review, so it goes by its own wall clock. A trial on real programs showed that: we had expected it to hear the hosts first.
-To keep the clock stopped through the review would refuse join tokens, and the blocks with a `ttl` that the operator must add again just then, and would lose the review's usage. A trial restore would never get a clock at all.
-So `restore` prints the machine's time, and nothing counts until the controller starts. Release 0.5.0 kept every block for its whole life again instead.
+A restore leaves one voter, clears the panel, and suspends the hosts, which then get no key for the link. So at first only one machine can be heard.
+
+| option | verdict |
+| --- | --- |
+| Go by that machine's wall clock, and have `restore` print it | Built first, and rejected. A machine that was two days fast lifted a block of an hour for good, and a slow one revived tokens. It needed a wider assumption. |
+| Keep every block for its whole life again, as 0.5.0 did | It does nothing for tokens and rules. |
+| Hear the clocks of suspended hosts | They may have been revoked, and it needs a second way for clocks to travel. |
+| Stop the clock until two clocks agree, or the operator gives the date | Chosen. It is the state that a power cut can leave, so it adds no new kind of refusal. |
+
+The cost is that join tokens and blocks with a `ttl` are refused meanwhile, and that usage has a gap. One command ends that.
+The usual restore is on an old controller's machine. If that has not rebooted, the backup has a mark for its steady clock, and the clock goes on at once.
+That steady clock needs a second too, since a virtual machine that was paused keeps the name of its boot.
+
+A right time was not enough. The lone voter was then "most voters", and set the date: forward, which deleted rules that had an `until`, or back, which prolonged them.
+So until its wall clock has once agreed with the date, it needs most witnesses to set it.
 
 ## The date
 
@@ -63,11 +75,11 @@ Moving blocks too took 1.3 s for 200,000, and there may be millions. So a block 
 
 ## The assumption
 
-*If every machine reboots, most of the voters' and witnesses' clocks do not come back wrong in the same way. Nor are most voters' clocks wrong in the same way for good.*
+*Most clocks are not wrong in the same way for good, or across a power cut of every machine.*
 
 Take a cluster that is off for two days, and one that is off for an hour. Let most clocks of the first come back 47 hours slow. Every file and every clock then reads the same in both, and no steady clock has run.
 A token of one day must be refused in the first and work in the second, so no rule is right for both. The same holds for a date that most clocks have always had wrong.
-With one controller and no host that it may hear, as after a restore, its clock is most clocks. Only a clock that has gone back behind the log can be shown to be wrong, and that one gets no vote.
+With one controller and no host, its clock is most clocks. Only a clock that has gone back behind the log can be shown to be wrong, and that one gets no vote.
 
 ## What testing found
 

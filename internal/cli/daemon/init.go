@@ -119,7 +119,7 @@ func restoreCommand() *cobra.Command {
 				next = "Whatever was revoked since then is allowed again, until you revoke it."
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "It holds the state of %s. %s\n", taken, next)
-			fmt.Fprintf(cmd.OutOrStdout(), "This machine's clock says %s. If that is wrong, mend it before you start the controller, which ends every rule, block and token that is due by then.\n",
+			fmt.Fprintf(cmd.OutOrStdout(), "Nothing that expires works or ends until a second clock, such as a host's, agrees with this machine's, which says %s. If that is right, you need not wait: start the controller, and run `palisade clock start now`.\n",
 				time.Now().UTC().Format(time.RFC3339))
 			return nil
 		},

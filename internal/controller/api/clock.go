@@ -58,6 +58,10 @@ func clockProblems(st *state.State) []string {
 	if k.Stopped == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("the cluster's clock has been stopped since %s, so nothing that expires works and no usage is recorded; "+
-		"it goes on once most voters and witnesses are up and agree on how long they were off: mend their clocks, or run `palisade clock start`", k.Calendar.Date(k.Reached))}
+	remedy := "it goes on once most voters and witnesses are up and agree on how long they were off: mend their clocks"
+	if k.Restored {
+		remedy = "after a restore it goes on once a second clock agrees on the time: resume the hosts"
+	}
+	return []string{fmt.Sprintf("the cluster's clock has been stopped since %s, so nothing that expires works and no usage is recorded; %s, or run `palisade clock start now` on a machine whose clock is right",
+		k.Calendar.Date(k.Reached), remedy)}
 }

@@ -102,6 +102,8 @@ type Cluster struct {
 	Self uint64
 	// Members has every controller, and whether it votes.
 	Members map[uint64]bool
+	// Named is what a controller would call the leader's steady clock, if it ran in this boot of the leader's machine.
+	Named func(controller uint64) state.SteadyClock
 }
 
 // Plan returns the command that the clock needs, or nil. The leader calls it after each round of Hear, with a state that is up to date.
@@ -170,16 +172,21 @@ func (p *plan) unchanged() *state.SetClock {
 func (p *plan) keep(t state.Time) *state.SetClock {
 	was, next := p.unchanged(), p.unchanged()
 	next.Steady, next.Walls = p.steadyMarks(t), p.wallMarks(t)
-	switch ahead, doubt := p.wallsAhead(t.Add(was.Offset)); {
-	case ahead.Abs() > state.DateTolerance+doubt:
-		next.Offset += ahead
+	ahead, doubt, agreed := p.wallsAhead(t.Add(was.Offset))
+	leaps := ahead.Abs() > state.DateTolerance+doubt
+	next.Agreed = p.clock.Restored && agreed && !leaps
+	switch {
+	case leaps:
+		if !p.clock.Restored || p.voterIsSeconded() {
+			next.Offset += ahead
+		}
 	case ahead.Abs() > Slack/2+doubt && p.now.Sub(p.trimmed) >= trimEvery:
 		p.trimmed = p.now
 		for i, m := range next.Steady {
 			next.Steady[i].Zero = m.Zero.Add(max(-Slack, min(ahead, Slack)))
 		}
 	}
-	same := next.Offset == was.Offset && slices.Equal(next.Steady, was.Steady) && slices.Equal(next.Walls, was.Walls)
+	same := !next.Agreed && next.Offset == was.Offset && slices.Equal(next.Steady, was.Steady) && slices.Equal(next.Walls, was.Walls)
 	if same && p.clock.Stopped == 0 && t.Sub(p.clock.Ticked) < state.TickEvery {
 		return nil
 	}
@@ -230,7 +237,7 @@ func (p *plan) wallMark(m state.Machine) (ahead time.Duration, marked bool) {
 }
 
 // wallsAhead is how far most voters' clocks agree that they are ahead of a date, at the least. It is zero if they do not agree.
-func (p *plan) wallsAhead(date state.Time) (ahead, doubt time.Duration) {
+func (p *plan) wallsAhead(date state.Time) (ahead, doubt time.Duration, agreed bool) {
 	var votes []state.Time
 	voters := p.controllers(true)
 	for _, v := range voters {
@@ -240,9 +247,25 @@ func (p *plan) wallsAhead(date state.Time) (ahead, doubt time.Duration) {
 	}
 	most := closestMajority(votes, len(voters))
 	if most == nil || most[len(most)-1].Sub(most[0]) > spread {
-		return 0, 0
+		return 0, 0, false
 	}
-	return max(most[0], min(date, most[len(most)-1])).Sub(date), doubt
+	return max(most[0], min(date, most[len(most)-1])).Sub(date), doubt, true
+}
+
+// voterIsSeconded reports whether a lone voter's wall clock agrees with another, and with most of its own and the witnesses'. Several voters second each other.
+func (p *plan) voterIsSeconded() bool {
+	voters := p.controllers(true)
+	if len(voters) != 1 {
+		return true
+	}
+	own, _ := p.recent(voters[0])
+	alike, witnesses := 1, p.witnesses()
+	for _, m := range witnesses {
+		if r, heard := p.recent(m); heard && r.wallAt(p.now).Sub(own.wallAt(p.now)).Abs() <= spread {
+			alike++
+		}
+	}
+	return alike > 1 && alike > (1+len(witnesses))/2
 }
 
 // closestMajority returns, in order, the votes of most electors that lie closest together, or nil if too few have voted.

@@ -100,35 +100,6 @@ func TestAWitnessThatHasLongBeenSilentHasNoVote(t *testing.T) {
 	}
 }
 
-func (w *world) restore() {
-	w.voters[0].name.Controller = 9
-	w.voters = w.voters[:1]
-	w.leader.reboot()
-	w.reload()
-	restore := &state.Command{At: w.leader.present().Time, Steady: state.SteadyReading{Clock: state.Offline}, Restore: &state.Restore{Epoch: 2}}
-	if err := w.Apply(restore).Err; err != nil {
-		w.t.Fatal(err)
-	}
-}
-
-func TestARestoreGoesByHostsThatHaveRunOnOrElseByItsOwnClock(t *testing.T) {
-	for _, hostsRun := range []bool{true, false} {
-		w := newWorld(t, 0, 3, 5)
-		w.change(addBlock(1, state.Term{Life: time.Hour}), addBlock(2, state.Term{Life: day + time.Minute}))
-		w.now = w.now.Add(day)
-		if hostsRun {
-			setClocks(100*day, w.voters...)
-		} else {
-			w.hosts = nil
-		}
-		w.restore()
-		if w.run(4 * time.Second); w.block(1) != nil {
-			t.Error("the block that has ended is not lifted")
-		}
-		w.endsAfter(56*time.Second, func() bool { return w.block(2) != nil })
-	}
-}
-
 func TestNoClockChangesARest(t *testing.T) {
 	for name, upset := range map[string]func(w *world, release func()){
 		"a leap":      func(w *world, release func()) { release(); setClocks(day, w.voters...) },

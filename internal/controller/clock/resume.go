@@ -13,8 +13,10 @@ const enoughSurvivors = 3
 
 // resume is for a leader that has rebooted. It takes the time from another controller or else from hosts, if any has run on.
 // Only then does it ask how far the wall clocks have moved.
+//
+// A restore leaves one voter, on a machine that the log may never have known. So after one, each of these needs a second clock that agrees.
 func (p *plan) resume() *state.SetClock {
-	var controllers, hosts []state.Time
+	var controllers, survivors []state.Time
 	silent := len(p.Members) + p.hostsThatMayAsk()
 	for m := range p.heard {
 		r, heard := p.recent(m)
@@ -25,8 +27,11 @@ func (p *plan) resume() *state.SetClock {
 		if then, marked := p.clock.Read(r.steady); marked {
 			controllers = append(controllers, then.Add(p.now.Sub(r.answered)))
 		} else if r.time != 0 {
-			hosts = append(hosts, r.time.Add(p.now.Sub(r.answered)))
+			survivors = append(survivors, r.time.Add(p.now.Sub(r.answered)))
 		}
+	}
+	if t, ranOn := p.byFormerController(); ranOn {
+		survivors = append(survivors, t)
 	}
 	waited := p.now.Sub(p.since)
 	switch {
@@ -34,10 +39,12 @@ func (p *plan) resume() *state.SetClock {
 		return p.goOnFrom(median(controllers), p.clock.Steady)
 	case p.clock.Stopped == 0:
 		return p.unchanged() // Once the log shows the stop, every controller listens for hosts that have run on.
-	case silent > 0 && len(hosts) < enoughSurvivors && waited < timing.Off:
+	case silent > 0 && len(survivors) < enoughSurvivors && waited < timing.Off:
 		return nil
-	case hosts != nil:
-		return p.goOnFrom(median(hosts), nil)
+	case survivors != nil && p.clock.Restored && !p.isSeconded(median(survivors), survivors):
+		return nil
+	case survivors != nil:
+		return p.goOnFrom(median(survivors), nil)
 	}
 	t, agreed := p.byWallClocks(p.clock.Reached.Add(waited - waited/50))
 	if !agreed {
@@ -46,6 +53,29 @@ func (p *plan) resume() *state.SetClock {
 	next := p.goOnFrom(t, nil)
 	next.AfterGap = true
 	return next
+}
+
+// byFormerController is the time by the leader's own steady clock, if a controller of the backup had marked that.
+func (p *plan) byFormerController() (_ state.Time, ranOn bool) {
+	for _, former := range p.clock.Former {
+		if t, marked := p.clock.Read(state.SteadyReading{Clock: p.Named(former), MS: p.own.MS}); marked {
+			return t, true
+		}
+	}
+	return 0, false
+}
+
+// isSeconded reports whether one survivor's time agrees with another's, or with the wall clock of a voter or a witness.
+func (p *plan) isSeconded(t state.Time, survivors []state.Time) bool {
+	walls, _ := p.wallVotes()
+	differs := func(other state.Time) bool { return !p.agree(min(t, other), max(t, other)) }
+	return len(slices.DeleteFunc(slices.Concat(survivors, walls), differs)) > 1
+}
+
+// agree allows for each clock to have run 1% off since the cluster's stopped.
+func (p *plan) agree(earlier, later state.Time) bool {
+	gap := earlier.Sub(cmp.Or(p.clock.Reached, earlier))
+	return later.Sub(earlier) <= spread+max(gap, 0)/50
 }
 
 func (p *plan) hostsThatMayAsk() (n int) {
@@ -68,25 +98,32 @@ func (p *plan) goOnFrom(t state.Time, others []state.SteadyMark) *state.SetClock
 	return next
 }
 
-// byWallClocks is the time that most of the voters and the marked witnesses agree on, each by how far its own wall clock has moved.
+// byWallClocks is the time that most of the voters and witnesses agree on.
 // A clock that gives less than the time which has surely passed has been set back, and agrees with none.
 func (p *plan) byWallClocks(passed state.Time) (_ state.Time, agreed bool) {
-	var votes []state.Time
-	electors := 0
-	for _, m := range append(p.controllers(true), p.witnesses()...) {
-		ahead, marked := p.wallMark(m)
-		if !marked && m.Host != 0 {
-			continue
-		}
-		electors++
-		if r, heard := p.recent(m); heard && r.wallAt(p.now).Add(spread-ahead) >= passed {
-			votes = append(votes, r.wallAt(p.now).Add(-ahead))
-		}
+	votes, electors := p.wallVotes()
+	if p.clock.Restored {
+		electors = max(electors, 2)
 	}
-	most := closestMajority(votes, electors)
+	most := closestMajority(slices.DeleteFunc(votes, func(t state.Time) bool { return t.Add(spread) < passed }), electors)
 	if most == nil {
 		return 0, false
 	}
-	gap := most[0].Sub(cmp.Or(p.clock.Reached, most[0]))
-	return median(most), most[len(most)-1].Sub(most[0]) <= spread+max(gap, 0)/50 // Each may have run 1% off.
+	return median(most), p.agree(most[0], most[len(most)-1])
+}
+
+// wallVotes has the time by each voter and marked witness that is heard, going by how far its own wall clock has moved.
+// A restore drops the marks, and the witnesses that are seated afterwards vote with none.
+func (p *plan) wallVotes() (votes []state.Time, electors int) {
+	for _, m := range append(p.controllers(true), p.witnesses()...) {
+		ahead, marked := p.wallMark(m)
+		if !marked && m.Host != 0 && !p.clock.Restored {
+			continue
+		}
+		electors++
+		if r, heard := p.recent(m); heard {
+			votes = append(votes, r.wallAt(p.now).Add(-ahead))
+		}
+	}
+	return votes, electors
 }

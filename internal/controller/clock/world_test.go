@@ -59,7 +59,11 @@ func (m *machine) steady() time.Time {
 func (m *machine) wall() time.Time { return m.w.now.Add(m.off) }
 
 func (m *machine) reading() state.SteadyReading {
-	return state.SteadyReading{Clock: m.boot, MS: m.steady().UnixMilli()}
+	return state.SteadyReading{Clock: m.named(m.name.Controller), MS: m.steady().UnixMilli()}
+}
+
+func (m *machine) named(controller uint64) state.SteadyClock {
+	return m.boot + state.SteadyClock(controller)
 }
 
 func (m *machine) present() state.Present { return m.w.Clock().Present(m.reading(), m.wall) }
@@ -88,18 +92,30 @@ func newWorld(t *testing.T, seed uint64, voters, hosts int, adjust ...func(*worl
 	w.leader = w.voters[0]
 	w.operator = w.must(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
 	w.tenant = w.must(state.Command{CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant
-	var seats []rollout.Seat
 	for i, m := range w.hosts {
-		name, at := fmt.Sprint("host-", i), policy.EndpointFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(i + 1)}), 4789))
+		name := fmt.Sprint("host-", i)
 		m.name = state.Machine{Host: w.must(state.Command{EnrolHost: &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}, Key: state.HashToken(name)}}).Host}
-		w.must(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: m.name.Host, Token: 1, Tunnel: at, Witness: at, Lease: time.Second}}})
-		seats = append(seats, rollout.Seat{Host: m.name.Host, Addr: at})
 	}
-	if hosts > 0 {
-		w.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: seats[:min(hosts, 5)]}}})
-	}
+	w.joinHosts()
 	w.run(time.Second)
 	return w
+}
+
+// joinHosts gives each a session, and the first five a seat.
+func (w *world) joinHosts() {
+	var seats []rollout.Seat
+	for i, m := range w.hosts {
+		at := policy.EndpointFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(i + 1)}), 4789))
+		join := &rollout.Join{Host: m.name.Host, After: w.Ledger().Host(m.name.Host).Latest, Token: 1, Tunnel: at, Witness: at, Lease: time.Second}
+		w.must(state.Command{Rollout: &rollout.Command{Join: join}})
+		m.down, seats = false, append(seats, rollout.Seat{Host: m.name.Host, Addr: at})
+	}
+	if seats = seats[:min(len(seats), 5)]; len(seats) > 0 {
+		w.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: seats}}})
+	}
+	if got := len(w.Ledger().Panel().Seats); got != len(seats) {
+		w.t.Fatalf("there are %d witnesses", got)
+	}
 }
 
 func (w *world) machines() []*machine {
@@ -174,7 +190,7 @@ func (w *world) round() {
 			heard[at] = append(heard[at], h)
 		}
 	}
-	l, cluster := w.leader, Cluster{Self: w.leader.name.Controller, Members: map[uint64]bool{}}
+	l, cluster := w.leader, Cluster{Self: w.leader.name.Controller, Members: map[uint64]bool{}, Named: w.leader.named}
 	for _, m := range w.voters {
 		cluster.Members[m.name.Controller] = true
 	}

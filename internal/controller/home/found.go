@@ -75,7 +75,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if !b.Unvouched && b.DoubtedFrom == 0 {
 			restore.Resumes = &state.BackupPoint{Version: version, Taken: restored.Calendar().When(state.DateOf(b.Taken))}
 		}
-		// This machine's clock is only a guess, until the controller has listened for hosts that have run on.
+		// This machine's clock is only a guess, until a second one or the operator bears it out.
 		at, offline := restored.Calendar().End(state.DateOf(now)), state.SteadyReading{Clock: state.Offline}
 		result := restored.Apply(&state.Command{At: at, Steady: offline, Restore: restore})
 		if result.Err != nil {

@@ -264,9 +264,9 @@ func (w *write) restore(r *Restore) *Error {
 		w.mintToken(Token{Name: "restore-operator", Role: RoleOperator, Hash: r.OperatorToken})
 	}
 	barred := w.controllerIPs()
+	w.clock.restore(w.Controllers())
 	w.setControllers(nil)
-	w.clock.Steady, w.clock.Walls = nil, nil // Those machines may be gone for good.
-	if r.Successor != nil {                  // Hosts are served before it has recorded itself, which ends this.
+	if r.Successor != nil { // Hosts are served before it has recorded itself, which ends this.
 		w.ledger.SetControllers(sortedSet(append(barred, r.Successor.ips()...)))
 	}
 	w.forgetSnapshotsUnderWay()

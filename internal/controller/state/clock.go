@@ -29,6 +29,10 @@ type Clock struct {
 	Set id.Version `cbor:"6,keyasint,omitempty"`
 	// Ticked is when undated keys last aged.
 	Ticked Time `cbor:"7,keyasint,omitempty"`
+	// Restored says that the voters' wall clocks have yet to agree with the date since a restore. Until then no one clock is believed.
+	Restored bool `cbor:"8,keyasint,omitempty"`
+	// Former has the controllers that the last restore replaced. The machine of one may have become the new controller's without a reboot.
+	Former []uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // SteadyMark is the cluster's time at which a steady clock read zero.
@@ -115,6 +119,14 @@ func (k *Clock) restart(r SteadyReading, at Time) {
 	k.Steady, k.Calendar, k.Ticked = []SteadyMark{{r.Clock, at - Time(r.MS)}}, k.Calendar.afterGap(at), at
 }
 
+// restore forgets the wall clocks, whose machines may be gone for good.
+func (k *Clock) restore(replaced []*Controller) {
+	k.Walls, k.Restored, k.Former = nil, true, nil
+	for _, c := range replaced {
+		k.Former = append(k.Former, c.Node)
+	}
+}
+
 // checkClock refuses what needs the time while the clock is stopped.
 func (s *State) checkClock() *Error {
 	if s.clock.Stopped == 0 {
@@ -136,6 +148,8 @@ type SetClock struct {
 	Offset time.Duration `cbor:"4,keyasint,omitempty"`
 	// AfterGap says that wall clocks have given the one steady mark. It then does nothing unless the clock is stopped.
 	AfterGap bool `cbor:"5,keyasint,omitempty"`
+	// Agreed says that most voters' wall clocks show the date.
+	Agreed bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (w *write) setClock(c *Command) {
@@ -152,7 +166,7 @@ func (w *write) setClock(c *Command) {
 	} else {
 		k.Steady = set.Steady
 	}
-	k.Set, k.Walls = w.version, set.Walls
+	k.Set, k.Walls, k.Restored = w.version, set.Walls, k.Restored && !set.Agreed
 	w.readClock(c)
 	if k.Stopped != 0 {
 		return

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/clock/resume.go
     old: |
-      case hosts != nil:
+      case survivors != nil:
     new: |
-      case hosts != nil && false:
+      case survivors != nil && false:

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/clock/resume.go
     old: |
-      if !marked && m.Host != 0 {
+      if !marked && m.Host != 0 && !p.clock.Restored {
     new: |
       if !marked || m.Host != 0 {
