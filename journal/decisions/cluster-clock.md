@@ -45,6 +45,7 @@ It loads them again by the path that already repaired rules which were ended ear
 ## A restore
 
 A restore leaves one voter, clears the panel, and suspends the hosts, which then get no key for the link. So at first only one machine can be heard.
+A host also drops its count of the time as it takes the new epoch, so after the review it is the witnesses' wall clocks that vote.
 
 | option | verdict |
 | --- | --- |
