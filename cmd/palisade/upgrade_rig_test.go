@@ -81,7 +81,11 @@ func copyOf(t *testing.T, cluster string) oldRig {
 	if out, err := exec.Command("cp", "-a", "--sparse=always", cluster+"/.", dir).CombinedOutput(); err != nil {
 		t.Fatal(err, string(out))
 	}
-	return rigIn(t, dir, "controller-1", "controller-2", "controller-3")
+	r := rigIn(t, dir, "controller-1", "controller-2", "controller-3")
+	for _, c := range r.controllers { // The old release has logged that it started, which would end a wait for this one to say so.
+		r.ok(os.Remove(c.LogPath()))
+	}
+	return r
 }
 
 func (r oldRig) startAll(controllers ...*local.Process) {
