@@ -22,7 +22,6 @@ func TestLivesAndDatesFollowTrueTime(t *testing.T) {
 			h := newHistory(t, seed)
 			for range faults {
 				h.addLives()
-				h.run(Every) // A block's life begins only once a leader has seen it committed.
 				h.fault()
 				h.run(h.between(time.Second, 30*time.Second))
 			}
@@ -46,6 +45,8 @@ type history struct {
 	wasFast time.Time
 	// checked is long ago only after an outage.
 	checked time.Time
+	// struck is how many faults there have been.
+	struck int
 }
 
 // life is that of a rule, a block or a token.
@@ -55,8 +56,13 @@ type life struct {
 	began, end time.Time
 	// until says that it was given as a date, and misdated that the cluster's date was wrong then.
 	until, misdated bool
-	lasts           func() bool
-	ended           bool
+	// ahead is how far the date was then ahead of the true one, and struck how many faults there had been.
+	ahead  time.Duration
+	struck int
+	// owed is the ttl with which a block was added again, until a leader with the time has seen that committed.
+	owed  time.Duration
+	lasts func() bool
+	ended bool
 }
 
 func (l *life) String() string {
@@ -65,8 +71,9 @@ func (l *life) String() string {
 
 // event is a command, by which the history and usage date what happened.
 type event struct {
-	at    state.Time
-	truly time.Time
+	at     state.Time
+	truly  time.Time
+	struck int
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
@@ -106,6 +113,7 @@ func (w *world) some(n int, of []*machine) []*machine {
 
 func (h *history) fault() {
 	all, voters := h.machines(), h.voters
+	h.struck++
 	switch h.IntN(8) {
 	case 0: // Any clocks are wrong, each in its own way.
 		for _, m := range h.some(1+h.IntN(len(all)), all) {
@@ -166,6 +174,7 @@ func (h *history) addLives() {
 	for _, what := range []string{"rule", "block", "token"} {
 		length := h.between(2*time.Second, 4*time.Minute).Truncate(time.Millisecond)
 		l := &life{what: what, n: len(h.lives) + 1, began: h.now, end: h.now.Add(length), until: what != "token" && h.IntN(3) == 0, misdated: misdated}
+		l.ahead, l.struck = h.leader.present().Date().Time().Sub(h.now), h.struck
 		term := state.Term{Life: length}
 		if l.until {
 			term = state.Term{Expires: state.DateOf(l.end)}
@@ -183,6 +192,7 @@ func (h *history) addLives() {
 				if h.change(addBlock(had.n, term)); l.end.After(had.end) {
 					had.end = l.end
 				}
+				had.owed = length
 				continue
 			}
 			result, l.lasts = h.change(addBlock(l.n, term)), func() bool { return h.block(l.n) != nil }
@@ -197,18 +207,21 @@ func (h *history) addLives() {
 		}
 	}
 	if !guessed {
-		h.events = append(h.events, event{h.Clock().Reached, h.now})
+		h.events = append(h.events, event{h.Clock().Reached, h.now, h.struck})
 	}
 }
 
-// doubt is how far a length of time may be off: by the wall clocks' marks at a power cut, by a round trip at each fault, and by the clocks' rates.
+// doubt is how far a length of time may be off: by the wall clocks' marks at a power cut, and by the clocks' rates.
 func (h *history) doubt(length time.Duration) time.Duration {
-	doubt := 2*time.Second + faults*h.trip
+	doubt := 2 * time.Second
 	if h.drifts {
 		doubt += time.Second + length/50
 	}
 	return doubt
 }
+
+// lost is how far the clock may have fallen behind since so many faults. A mark is never late, so each handover of the time may lose a round trip.
+func (h *history) lost(struck int) time.Duration { return time.Duration(h.struck-struck) * h.trip }
 
 func since(was time.Time, holds bool, now time.Time) time.Time {
 	switch {
@@ -238,18 +251,21 @@ func (h *history) check() {
 		if l.ended {
 			continue
 		}
+		if l.owed != 0 && h.hasQuorum() && !now.Guessed { // The log cannot tell a commit just before an outage from one at its end.
+			l.end, l.owed = slices.MaxFunc([]time.Time{l.end, h.now.Add(l.owed)}, time.Time.Compare), 0
+		}
 		late, doubt, able := h.now.Sub(l.end), h.doubt(h.now.Sub(l.began)), h.running
 		if l.until {
 			able, doubt = h.rightDate, h.doubt(h.now.Sub(noon))
 		}
-		// A rule that ends at a date does so by the cluster's. A block does not follow a leap, unless that is a correction.
-		mayEndEarly := l.until && (l.what == "rule" || l.misdated) && !h.wasFast.Before(l.began)
-		mayStay := able.IsZero() || h.now.Sub(able) < time.Second || l.until && l.what == "block" && (h.drifts || l.misdated && !h.tookBack(l))
+		// A rule that ends at a date does so by the cluster's. A block goes by the date under which it was given, and follows no leap.
+		mayEndEarly := l.until && (l.what == "rule" && !h.wasFast.Before(l.began) || l.what == "block" && -late <= l.ahead+doubt)
+		mayStay := able.IsZero() || h.now.Sub(able) < time.Second || l.until && l.what == "block" && l.misdated && !h.tookBack(l)
 		l.ended = !l.lasts()
 		switch lasts := !l.ended; {
 		case !lasts && late < -doubt && !mayEndEarly:
 			h.t.Fatalf("%v has ended %v early, by %+v", l, -late, h.Calendar())
-		case lasts && late > doubt && !mayStay, l.what == "token" && late > doubt && h.works(l.n):
+		case late > doubt+h.lost(l.struck) && (lasts && !mayStay || l.what == "token" && h.works(l.n)):
 			h.t.Fatalf("%v outlasts its end by %v, by %+v", l, late, h.Calendar())
 		}
 	}
@@ -264,15 +280,15 @@ func (h *history) tookBack(l *life) bool {
 // finish mends the clocks, lets all lives end, and compares every date and every period of a bill with the truth.
 func (h *history) finish() {
 	setClocks(0, h.machines()...)
-	h.run(4*time.Minute + h.doubt(time.Hour))
-	cal, doubt := h.Calendar(), h.doubt(h.now.Sub(noon))
+	h.run(4*time.Minute + h.doubt(time.Hour) + h.lost(0))
+	cal, doubt := h.Calendar(), h.doubt(h.now.Sub(noon))+h.lost(0)
 	for i, e := range h.events {
 		if off := cal.Date(e.at).Time().Sub(e.truly); off.Abs() > doubt {
 			h.t.Errorf("what happened at %v is dated %v off, by %+v", e.truly, off, cal)
 		}
 		for _, from := range h.events[:i] {
 			length := e.truly.Sub(from.truly)
-			if ran := e.at.Sub(from.at); (ran - length).Abs() > h.doubt(length) {
+			if ran := e.at.Sub(from.at); ran-length > h.doubt(length) || length-ran > h.doubt(length)+h.lost(from.struck) {
 				h.t.Errorf("a VM that ran for %v is billed for %v", length, ran)
 			}
 		}
