@@ -60,7 +60,7 @@ func clockProblems(st *state.State) []string {
 	}
 	remedy := "it goes on once most voters and witnesses are up and agree on how long they were off: mend their clocks"
 	if k.Restored {
-		remedy = "after a restore it goes on once a second clock agrees on the time: resume the hosts"
+		remedy = "after a restore it goes on once a second clock agrees on the time: resume the hosts, mend the clocks"
 	}
 	return []string{fmt.Sprintf("the cluster's clock has been stopped since %s, so nothing that expires works and no usage is recorded; %s, or run `palisade clock start now` on a machine whose clock is right",
 		k.Calendar.Date(k.Reached), remedy)}
