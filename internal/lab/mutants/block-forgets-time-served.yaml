@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/time.go
     old: |
-      fingerprint.Sum(c.Node.ID)
+      fingerprint.Sum(node)
     new: |
       fingerprint.Sum(time.Now().UnixNano())
