@@ -166,7 +166,8 @@ func (w *write) setClock(c *Command) {
 	} else {
 		k.Steady = set.Steady
 	}
-	k.Set, k.Walls, k.Restored = w.version, set.Walls, k.Restored && !set.Agreed
+	k.Set, k.Restored = w.version, k.Restored && !set.Agreed
+	w.markWalls(set.Walls)
 	w.readClock(c)
 	if k.Stopped != 0 {
 		return
@@ -177,6 +178,16 @@ func (w *write) setClock(c *Command) {
 	if w.at.Sub(k.Ticked) >= TickEvery {
 		k.Ticked = w.at
 		w.tickKeys()
+	}
+}
+
+// markWalls leaves out the hosts that have been removed.
+func (w *write) markWalls(marks []WallMark) {
+	w.clock.Walls = nil
+	for _, m := range marks {
+		if m.Machine.Host == 0 || w.hosts.Get(m.Machine.Host) != nil {
+			w.clock.Walls = append(w.clock.Walls, m)
+		}
 	}
 }
 

@@ -323,6 +323,7 @@ func (w *write) removeHost(h *host) *Error {
 	w.slowHosts.Delete(w.gen, h.ID)
 	w.hostNames.Delete(w.gen, fold.Text(h.Name))
 	w.hosts.Delete(w.gen, h.ID)
+	w.markWalls(w.clock.Walls)
 	if h.Store.Census != 0 {
 		w.followCensus()
 	}
