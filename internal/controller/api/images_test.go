@@ -19,11 +19,11 @@ func TestTheTrailHasOnlyTheServerOfAnImagesURL(t *testing.T) {
 	if stored := fmt.Sprint(added.Records); strings.Contains(stored, "SECRET") {
 		t.Errorf("the history stores %s", stored)
 	}
-	old := added.Records[0] // as release 0.4.0 stored it
-	old.Version++
-	old.Objects = []state.ObjectChange{{Kind: "image", Name: "old", Created: true, Values: []state.Value{{Name: "url", To: address}}}}
-	c.History.Add(old.Version, []state.Record{old})
-	c.NewTenant("acme")
+	c.Set(apitest.Faults{Store: func(r state.Record) state.Record { // as release 0.4.0 did
+		r.Objects = []state.ObjectChange{{Kind: "image", Name: "old", Created: true, Values: []state.Value{{Name: "url", To: address}}}}
+		return r
+	}})
+	must(c.Submit(t.Context(), &state.Command{Actor: operator, AddImage: &state.Image{Name: "old", URL: address, SHA256: [32]byte{2}}}))
 	shown := fmt.Sprint(must(client.All(c.Operator.Audit(t.Context(), client.AuditQuery{}))))
 	if strings.Contains(shown, "SECRET") || !strings.Contains(shown, "image old: url https://images.example") {
 		t.Errorf("the trail shows %s", shown)

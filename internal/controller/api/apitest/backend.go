@@ -37,6 +37,8 @@ type Faults struct {
 	Instead func(*state.Command) *state.Command
 	// Stale, if set, is what Peek and Fleet show until the next Read or Submit.
 	Stale *state.State
+	// Store, if set, gives what the history gets in place of each record.
+	Store func(state.Record) state.Record
 	// ClockOffset is added to the date of each command.
 	ClockOffset time.Duration
 	// Console is what every VM's console holds.
@@ -165,7 +167,14 @@ func (b *Backend) apply(c *state.Command) state.Result {
 	result := b.state.Apply(Must(state.Decode(c.Encode())))
 	b.frozen = b.state.Freeze()
 	Must(0, b.guard.Next(b.frozen))
-	b.History.Add(b.state.Ledger().Version(), result.Records)
+	stored := result.Records
+	if b.faults.Store != nil {
+		stored = nil
+		for _, r := range result.Records {
+			stored = append(stored, b.faults.Store(r))
+		}
+	}
+	b.History.Add(b.state.Ledger().Version(), stored)
 	if c.Rollout == nil && c.Reports == nil {
 		b.unsettled, b.reassigned = append(b.unsettled, result.Touched...), append(b.reassigned, result.Reassigned...)
 	}
