@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
@@ -15,11 +14,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
-)
-
-const (
-	// These are QEMU's names for the target's disk, and for the job that copies to it.
-	targetNode, mirrorJob = "target", "mirror"
 )
 
 // HandOver implements driver.Disks.
@@ -141,7 +135,7 @@ func (l *leaving) mirrorDisk(ctx context.Context) error {
 	err := l.talk(ctx, func(q *qmp) error {
 		q.giveLane("disk", l.link, transfer.DiskLane)
 		q.do("blockdev-add", object{"driver": "nbd", "node-name": targetNode, "server": object{"type": "fd", "str": "disk"}, "export": diskNode, "discard": "unmap"})
-		q.do("blockdev-mirror", object{"job-id": mirrorJob, "device": diskNode, "target": targetNode, "sync": "top", "copy-mode": "write-blocking", "auto-dismiss": false})
+		q.startMirror()
 		return nil
 	})
 	if err != nil {
@@ -195,7 +189,7 @@ func (l *leaving) tellLast() error {
 
 // finishCopies sends the last of the memory only once the mirror has ended well, so a target that has all the memory has all the disk.
 func (l *leaving) finishCopies(ctx context.Context) error {
-	// To cancel a mirror that is ready completes it. Only its error tells whether it did: one that failed may have counted every byte.
+	// To cancel a mirror that is ready completes it. Only its failure tells whether it did: one that failed may have counted every byte.
 	cancelled := false
 	err := l.await(ctx, func(q *qmp) (bool, error) {
 		j, err := q.mirror()
@@ -241,27 +235,4 @@ func (l *leaving) giveUp(ctx context.Context) error {
 		return err
 	}
 	return l.link.Send(givenUp{})
-}
-
-// job is QEMU's account of the mirror. It is zero if there is none.
-type job struct {
-	ID, Status, Error string
-	Done              int64 `json:"current-progress"`
-	Total             int64 `json:"total-progress"`
-}
-
-func (j job) failure() error {
-	if j.Error == "" {
-		return nil
-	}
-	return fmt.Errorf("QEMU could not copy its disk to the target: %s", j.Error)
-}
-
-func (q *qmp) mirror() (job, error) {
-	var jobs []job
-	err := q.run("query-jobs", object{}, &jobs)
-	if i := slices.IndexFunc(jobs, func(j job) bool { return j.ID == mirrorJob }); i >= 0 {
-		return jobs[i], nil
-	}
-	return job{}, err
 }

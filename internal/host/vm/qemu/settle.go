@@ -86,7 +86,7 @@ func (q *qmp) undoHandover() (undone bool) {
 	case "concluded":
 		try("job-dismiss", object{"id": mirrorJob})
 	default:
-		try("job-cancel", object{"id": mirrorJob})
+		q.cancelMirror()
 	}
 	return j.Status == "" && state.Status != stateFinishMigrate
 }
