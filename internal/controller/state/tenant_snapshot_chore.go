@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -185,7 +186,12 @@ func (s *State) choreReported(r SnapshotReport) *Chore {
 	return nil
 }
 
-func (w *write) endChore(was *Chore, failure string) {
+// endChore leaves it due if it has only missed a snapshot that was deleted since it began, which the next round will not look for.
+func (w *write) endChore(was *Chore, failure string, blamed id.Version) {
+	if blamed != 0 && !slices.ContainsFunc(w.kept(was.VM, was.Series.First), func(o vm.Object) bool { return o.Writer == blamed }) {
+		w.callOffChoreAt(was.Host)
+		return
+	}
 	now := *was
 	now.Host, now.Job, now.Problem, now.Rounds = 0, vm.SnapshotJob{}, failure, was.Rounds+1
 	now.Due = w.at.Add(timing.Backoff(firstChoreRest, was.Rounds, longestChoreRest))

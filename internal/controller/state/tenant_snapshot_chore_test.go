@@ -116,3 +116,20 @@ func TestAnOldSeriesIsEncryptedUntilAHostHasSucceeded(t *testing.T) {
 	}
 	equal(t, "the chores", f.snapshots.chores.all.Len(), 0)
 }
+
+func TestASnapshotThatIsDeletedWhileItsSeriesIsEncryptedHoldsNothingUp(t *testing.T) {
+	f := snapshotFixture(t)
+	deleted, damaged := f.takeSnapshot("deleted"), f.takeSnapshot("damaged")
+	(&write{State: f.State}).encryptOldSnapshots()
+	f.frozen = nil
+	for _, missed := range []*DiskSnapshot{deleted, damaged} {
+		_, h, work := f.beginChore()
+		if missed == deleted {
+			f.must(f.deletion("deleted"))
+			f.ends(f.shot("deleted"), "")
+		}
+		f.must(Command{SnapshotReports: []SnapshotReport{{h, vm.SnapshotStatus{SnapshotJob: work.Orders[0].SnapshotJob, Failure: "one is gone", Blamed: missed.Version}}}})
+		plain, failed := f.PlainSeries()
+		equal(t, "what is left, whether it is held up, and whether it is due", fmt.Sprint(plain, failed != nil, f.ChoresDue(f.now)), fmt.Sprint(1, missed == damaged, missed == deleted))
+	}
+}

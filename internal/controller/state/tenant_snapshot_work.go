@@ -309,7 +309,7 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 		}
 		was, failure := w.snapshots.all.Get(r.Status.ID), cut(r.Status.Failure, maxReasonLength)
 		if c := w.choreReported(r); c != nil {
-			w.endChore(c, failure)
+			w.endChore(c, failure, r.Status.Blamed)
 			continue
 		}
 		switch now := *was; {
