@@ -59,6 +59,16 @@ func TestEveryControllerShowsTheOperatorsCertificateAndConfigFilesKeepWorking(t 
 	}
 	r.refused("is not trusted", "", "--config", r.path("acme.json"), "vm", "list")
 
+	// Such a file can neither invite a machine nor call a controller by its own address.
+	r.run("token", "create", "--operator", "--save", r.path("remote.json"), "--public-endpoint", r.Controllers[0].Advertise.API)
+	for _, command := range [][]string{{"join-token"}, {"controller", "list", "--save"}} {
+		remote := exec.CommandContext(r.ctx, self, append([]string{"--config", r.path("remote.json")}, command...)...)
+		remote.Env = customer.Env
+		if out, err := remote.CombinedOutput(); err == nil || !strings.Contains(string(out), "lacks the cluster's authority") {
+			t.Errorf("%s with only the public root: %v", command, err)
+		}
+	}
+
 	r.refused("expired at", "", set(issuer.Server("api.example.com", pkitest.Valid(-48*time.Hour, -time.Hour)))...)
 	r.refused("key is not that of", "", append(set(first)[:3], write("other.pem", issuer.Server("x").KeyPEM()))...)
 	r.refused("chain is broken", "", "api-certificate", "set", write("alone.pem", first.PEM()), write("key.pem", first.KeyPEM()))

@@ -36,7 +36,7 @@ func joinTokenCommand() *cobra.Command {
 			return err
 		}
 		// The operator may reach the API by a route, such as a tunnel, that the new machine lacks.
-		if invitation.Endpoints, err = apiAddresses(s); err != nil {
+		if invitation.Endpoints, err = apiAddresses(s, invitation); err != nil {
 			return err
 		}
 		token, err := s.Client.CreateToken(s.Context(), spec)

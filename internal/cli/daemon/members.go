@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -10,8 +11,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
-// apiAddresses lists the controllers' API addresses.
-func apiAddresses(s *cli.Session) (endpoints []string, err error) {
+// apiAddresses lists the controllers' own API addresses, for an Access that is to hold them.
+func apiAddresses(s *cli.Session, a access.Access) (endpoints []string, err error) {
+	if a.CA == "" {
+		return nil, errors.New("your config file lacks the cluster's authority, without which no controller is trusted at its own address: " +
+			"use an operator's file that was saved without --public-endpoint")
+	}
 	for c, err := range s.Client.Controllers(s.Context()) {
 		if err != nil {
 			return nil, err
@@ -52,7 +57,7 @@ func saveEndpoints(s *cli.Session) error {
 	if err != nil {
 		return err
 	}
-	if saved.Endpoints, err = apiAddresses(s); err != nil {
+	if saved.Endpoints, err = apiAddresses(s, saved); err != nil {
 		return err
 	}
 	return saved.Save(path)

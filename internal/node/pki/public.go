@@ -165,15 +165,20 @@ func signed(cert, by *x509.Certificate) bool {
 	return bytes.Equal(cert.RawIssuer, by.RawSubject) && by.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature) == nil
 }
 
-// pathFrom follows a certificate's issuers for as long as certs has them.
+// pathFrom follows a certificate's issuers for as long as certs has them. Of an issuer's renewals it takes the one that lasts longest.
 func pathFrom(leaf *x509.Certificate, certs []*x509.Certificate) []*x509.Certificate {
 	path := []*x509.Certificate{leaf}
 	for last := leaf; !signed(last, last); {
-		i := slices.IndexFunc(certs, func(c *x509.Certificate) bool { return !slices.ContainsFunc(path, c.Equal) && signed(last, c) })
-		if i < 0 {
+		issuers := slices.DeleteFunc(slices.Clone(certs), func(c *x509.Certificate) bool { return slices.ContainsFunc(path, c.Equal) || !signed(last, c) })
+		if len(issuers) == 0 {
 			break
 		}
-		last = certs[i]
+		last = issuers[0]
+		for _, renewed := range issuers {
+			if bytes.Equal(renewed.RawIssuer, last.RawIssuer) && renewed.NotAfter.After(last.NotAfter) {
+				last = renewed
+			}
+		}
 		path = append(path, last)
 	}
 	return path

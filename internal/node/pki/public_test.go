@@ -29,6 +29,9 @@ func TestAChainIsTakenAsPeopleSaveIt(t *testing.T) {
 	server := issuer.Server("api.example.com")
 	full, key := server.PEM()+issuer.PEM(), server.KeyPEM()
 	former := issuer.Server("api.example.com", pkitest.Valid(-90*day, -day), func(c *pkitest.Certificate) { c.Key = server.Key })
+	formerIssuer := func(ends time.Duration) string {
+		return root.Authority("Issuer", pkitest.Valid(-90*day, ends), func(c *pkitest.Certificate) { c.Key = issuer.Key }).PEM()
+	}
 	indent := strings.NewReplacer("\n", "\n    ").Replace
 	for name, files := range map[string][2]string{
 		"the full chain":       {full, key},
@@ -37,6 +40,7 @@ func TestAChainIsTakenAsPeopleSaveIt(t *testing.T) {
 		"with repeats":         {full + full, key},
 		"with a stranger":      {pkitest.Root().PEM() + full, key},
 		"after its forerunner": {former.PEM() + full, key},
+		"its issuer renewed":   {formerIssuer(-day) + formerIssuer(day) + full, key},
 		"in one file":          {key + full, key + full},
 		"from Windows":         {strings.ReplaceAll(full, "\n", "\r\n"), strings.ReplaceAll(key, "\n", "\r\n")},
 		"indented":             {indent(full), indent(key)},
