@@ -27,9 +27,11 @@ func (d *Delegation) Equal(other *Delegation) bool {
 	return slices.Equal(d.Zones, other.Zones) && slices.Equal(d.Kept, other.Kept)
 }
 
+// isBeneath takes a name as DNS writes it, where a dot within a label is escaped by a backslash, as a backslash itself is.
 func isBeneath(text, above string) bool {
 	labels, ends := strings.CutSuffix(text, above)
-	return ends && strings.HasSuffix(labels, ".")
+	labels, dotted := strings.CutSuffix(labels, ".")
+	return ends && dotted && (len(labels)-len(strings.TrimRight(labels, `\`)))%2 == 0
 }
 
 // ZoneOf returns the operator's zone that holds a name, whether or not a tenant keeps that name. It is empty if none does.

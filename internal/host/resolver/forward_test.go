@@ -41,8 +41,10 @@ func TestAFailedQueryDemotesNoResolver(t *testing.T) {
 	})
 	h := start(t, "", site, upstream(t, saying(dns.RcodeNameError)))
 	h.gives(t, neighbour, "broken.example", "NXDOMAIN")
-	h.gives(t, app, "mirror.site.example", theirs)
-	h.gives(t, neighbour, "mirror.site.example", theirs)
+	for _, name := range []string{"mirror.site.example", "mirror.corp.internal"} {
+		h.gives(t, app, name, theirs)
+		h.gives(t, neighbour, name, theirs)
+	}
 }
 
 // oddQuery has an empty option 19, as RFC 9660 asks.

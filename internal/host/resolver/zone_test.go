@@ -183,7 +183,7 @@ func TestOnlyTheOperatorsNamesGoUpstreamAndNoneNeedsAController(t *testing.T) {
 	h := start(t, "", resolver)
 	h.gives(t, app, "corp.internal", theirs)
 	h.gives(t, walled, "corp.internal", "REFUSED")
-	for _, name := range []string{"other.internal", "mirror.other.internal", "corp.group.internal"} {
+	for _, name := range []string{"other.internal", "mirror.other.internal", "corp.group.internal", `mirror\.corp.internal`} {
 		h.gives(t, app, name, "NXDOMAIN")
 	}
 	h.gives(t, app, "db.eu.corp.internal", "NOERROR") // The VM that kept this name is gone.
