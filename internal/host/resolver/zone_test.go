@@ -45,19 +45,21 @@ type host struct {
 	*Server
 	vms     map[string]id.VM
 	version id.Version
+	asked   sync.Map // every name that the controller has been asked for
 }
 
 func start(t *testing.T, file string, upstream ...netip.AddrPort) *host {
 	if file == "" {
 		file = filepath.Join(t.TempDir(), "names")
 	}
-	h := &host{New(Config{numbered{}, upstream, file, slog.New(slog.DiscardHandler)}), map[string]id.VM{"db": 1, "payroll.corp": 2}, 1}
+	h := &host{New(Config{numbered{}, upstream, file, slog.New(slog.DiscardHandler)}), map[string]id.VM{"db": 1, "payroll.corp": 2}, 1, sync.Map{}}
 	h.Resume(names.Position{Epoch: 1, Head: 1}, 0)
 	if _, err := os.Stat(file); err != nil {
 		h.hearOfZones()
 	}
 	h.silent = func() bool { return h.vms == nil }
 	h.ask = func(_ context.Context, q names.Question) (a names.Answer, err error) {
+		h.asked.Store(q.Name, true)
 		if h.vms == nil {
 			return a, errors.New("an outage")
 		}
@@ -195,8 +197,12 @@ func TestOnlyTheOperatorsNamesGoUpstreamAndNoneNeedsAController(t *testing.T) {
 	next := start(t, fileOf(t, must(os.ReadFile(h.File))), resolver)
 	next.vms = nil
 	for _, h := range []*host{h, next} {
-		h.gives(t, app, "corp.internal", theirs)
-		h.gives(t, app, "never.used.corp.internal", theirs)
+		for _, name := range []string{"corp", "never.used.corp"} {
+			h.gives(t, app, name+".internal", theirs)
+			if _, asked := h.asked.Load(names.Name{Text: name}); asked {
+				t.Errorf("%s has waited for a controller", name)
+			}
+		}
 		h.gives(t, app, "payroll.corp.internal", "SERVFAIL")
 	}
 }
