@@ -25,6 +25,8 @@ const (
 
 func (m machine) Checks() ([]consensus.Check, error) { return m.replica.Checks() }
 
+func (m machine) Expect(at uint64) { m.replica.EndRunAt(id.Version(at)) }
+
 // reportDivergence tells the operator and the other controllers, if this one ever halts.
 func (c *controller) reportDivergence(ctx context.Context) {
 	select {

@@ -28,6 +28,7 @@ type checksAll struct{}
 func (checksAll) Apply([][]byte)                  {}
 func (checksAll) Snapshot() func(io.Writer) error { return nil }
 func (checksAll) Restore(io.Reader) error         { return nil }
+func (checksAll) Expect(uint64)                   {}
 func (checksAll) Release(uint64)                  {}
 func (checksAll) Checks() ([]consensus.Check, error) {
 	return []consensus.Check{{At: 1 << 40, Sum: 1}}, nil

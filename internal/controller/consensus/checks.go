@@ -11,7 +11,12 @@ type (
 	// Check is a hash of all that a machine has done up to a point.
 	Check = core.Check
 	// Checker is the part of a machine that holds its results back until most voters have repeated them.
-	Checker = core.Checker
+	Checker interface {
+		core.Checker
+		// Expect comes before each Apply, with the last check that was logged among its commands. Without a quorum
+		// the machine is released no further, so it should be able to show that very point.
+		Expect(at uint64)
+	}
 )
 
 // shown is how far the machine has been released. over is closed once another has taken its place.

@@ -69,6 +69,7 @@ func joinFirst(tasks []core.Task) (first core.Task, rest []core.Task) {
 			break
 		}
 		first.Last, first.Commands = rest[0].Last, append(first.Commands, rest[0].Commands...)
+		first.Checked = max(first.Checked, rest[0].Checked)
 	}
 	return first, rest
 }
@@ -110,6 +111,9 @@ func (a *applier) run(task core.Task) error {
 		}
 		var own []Check
 		if len(task.Commands) > 0 {
+			if a.cfg.Checker != nil {
+				a.cfg.Checker.Expect(task.Checked)
+			}
 			a.cfg.Machine.Apply(task.Commands)
 			own = a.ownChecks()
 		} else {

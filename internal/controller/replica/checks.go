@@ -21,8 +21,9 @@ func (d *Divergence) Error() string { return d.Why }
 
 // checks keeps what commands have done from clients, hosts and the history until the caller knows that most voters have repeated it.
 type checks struct {
-	// own has a check for each command of the last Run, or that of the snapshot. It and period are the applier's.
+	// own has a check for each command of the last Run, or that of the snapshot. It, endAt and period are the applier's.
 	own        []core.Check
+	endAt      id.Version
 	period     time.Time // of SampleEvery, in which the last command was dated
 	divergence atomic.Pointer[Divergence]
 
@@ -85,6 +86,9 @@ func (r *Replica) Checks() ([]core.Check, error) {
 	}
 	return r.checks.own, nil
 }
+
+// EndRunAt has a run end at a version, so that all up to there can be released without what follows. Only the applier calls it.
+func (r *Replica) EndRunAt(v id.Version) { r.checks.endAt = v }
 
 // Release publishes the runs of commands that end by a version, and after each calls tell with its results, which are valid only meanwhile.
 // One goroutine calls it at a time. It may run beside Run, but not beside Restore.

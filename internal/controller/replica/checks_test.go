@@ -140,3 +140,20 @@ func TestReplicasSampleTheSameStatesHoweverTheyBatch(t *testing.T) {
 		t.Errorf("one has sampled %v, and the other %v", one, other)
 	}
 }
+
+// A replay ends with commands whose check is not yet logged. Without a quorum, those must not hide the ones before them.
+func TestAReplayShowsAllThatTheLogHasChecked(t *testing.T) {
+	for checked := range id.Version(3) {
+		s := newChecked(t, revision.Current)
+		want := s.State().Ledger().Version() + checked + 1
+		s.EndRunAt(want)
+		if err := s.Run(s.now, [][]byte{s.createTenant("a").Encode(), s.createTenant("b").Encode(), s.createTenant("c").Encode()}); err != nil {
+			t.Fatal(err)
+		}
+		for _, v := range []id.Version{want, want - checked + 2} {
+			if s.Release(v, func([]Applied) {}); s.State().Ledger().Version() != v {
+				t.Errorf("with version %d released, it shows %d", v, s.State().Ledger().Version())
+			}
+		}
+	}
+}

@@ -170,7 +170,9 @@ func (r *Replica) Run(now time.Time, encoded [][]byte) error {
 				return err
 			}
 		}
-		r.run(now, r.commands[:len(run)], run)
+		for done := 0; done < len(run); {
+			done += r.run(now, r.commands[done:len(run)], run[done:])
+		}
 		for _, c := range r.commands[:len(run)] {
 			*c = state.Command{} // it may hold megabytes
 		}
@@ -178,11 +180,12 @@ func (r *Replica) Run(now time.Time, encoded [][]byte) error {
 	return nil
 }
 
-func (r *Replica) run(now time.Time, commands []*state.Command, encoded [][]byte) {
+// run returns how many of the commands it has dealt with, which is all unless EndRunAt names one of them.
+func (r *Replica) run(now time.Time, commands []*state.Command, encoded [][]byte) int {
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	if r.Diverged() != nil {
-		return
+		return len(commands)
 	}
 	did, run := deedsFor(commands), r.checks.newRun()
 	for i, c := range commands {
@@ -203,9 +206,14 @@ func (r *Replica) run(now time.Time, commands []*state.Command, encoded [][]byte
 		}
 		r.noteResults()
 		r.sample(r.state.Clock().Reached, run)
+		if r.state.Ledger().Version() == r.checks.endAt {
+			commands = commands[:i+1]
+			break
+		}
 	}
 	run.version, run.editions = r.state.Ledger().Version(), append(run.editions, r.publisher.continueWith(now, r.state.Freeze(), &did))
 	r.checks.hold(run)
+	return len(commands)
 }
 
 // publish makes an edition the newest, and wakes those who cannot wait to find it.

@@ -33,6 +33,7 @@ type Write struct {
 type Task struct {
 	Last     Position // the machine stands here after Commands, which may be empty
 	Commands [][]byte
+	Checked  uint64   // the At of the last check that was logged with Commands, or zero
 	Restore  Position // load this snapshot
 	Keep     Position // snapshots older than this one are no longer needed
 }
@@ -270,7 +271,7 @@ func (c *Core) hand(m *pb.Message) {
 		}
 		task.Commands = append(task.Commands, r.Commands...)
 		if r.Check != (Check{}) {
-			c.checks.expected = append(c.checks.expected, r.Check)
+			c.checks.expected, task.Checked = append(c.checks.expected, r.Check), r.Check.At
 		}
 		task.Last = Position{e.GetIndex(), e.GetTerm()}
 	}
