@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 func TestAReplacedRuleLeavesAnotherItsEndAndDescription(t *testing.T) {
@@ -75,5 +78,22 @@ func TestAGroupsTokenAppliesItsExportBesideBlocks(t *testing.T) {
 	refusal(t, errOf(deployer.Apply(ctx, file)), client.CodeForbidden)
 	if plan := must(acme.Plan(ctx, file)); !slices.Equal(plan.Unblocks, []string{"198.51.100.7/32"}) || !slices.Equal(plan.Blocks, []string{"198.51.100.8/32"}) {
 		t.Errorf("the plan is %+v", plan)
+	}
+}
+
+func TestExplainDoubtsATimedRuleWhileTheClockIsStopped(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	acme := c.NewTenant("acme")
+	must(acme.CreateVM(ctx, client.VMSpec{Name: "a"}))
+	must(acme.CreateVM(ctx, client.VMSpec{Name: "b"}))
+	brief := rule("ingress tcp/22 from default")
+	brief.Term = client.For(time.Hour)
+	must(acme.AddRule(ctx, "default", brief))
+	must(acme.AddRule(ctx, "default", rule("ingress tcp/80 from default")))
+	must(c.Submit(ctx, &state.Command{Steady: state.SteadyReading{Clock: state.Offline}, Rollout: new(rollout.Command)}))
+	for traffic, sure := range map[string]bool{"tcp/22": false, "tcp/80": true} {
+		if got := must(acme.Explain(ctx, "a", "b", traffic)); got.InForce != sure || !got.Allowed {
+			t.Errorf("%s is explained as %+v", traffic, got)
+		}
 	}
 }

@@ -45,7 +45,11 @@ func (q *question) hinder(s *Server, out *client.Explanation) (holdUp string) {
 	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
 		q.noteNAT(out)
 	}
-	noteExpiry(out, s.date())
+	if q.st.Clock().Stopped != 0 {
+		noteStoppedClock(out)
+	} else {
+		noteExpiry(out, s.date())
+	}
 	return q.holdUp(out)
 }
 
