@@ -37,13 +37,14 @@ type ruleset struct {
 	open, management, calls *nftables.Set
 }
 
+// newRuleset numbers its sets itself, since the library would do so from a counter that has no lock.
 func newRuleset() ruleset {
-	addresses := func(name string) *nftables.Set {
-		return &nftables.Set{Table: table, Name: name, KeyType: nftables.TypeIPAddr, Interval: true}
+	addresses := func(id uint32, name string) *nftables.Set {
+		return &nftables.Set{Table: table, ID: id, Name: name, KeyType: nftables.TypeIPAddr, Interval: true}
 	}
 	call := nftables.MustConcatSetType(nftables.TypeIPAddr, nftables.TypeIPAddr, nftables.TypeInetProto, nftables.TypeInetService, nftables.TypeInetService)
-	return ruleset{addresses("open"), addresses("management"), &nftables.Set{
-		Table: table, Name: "calls", KeyType: call, Dynamic: true, HasTimeout: true, Timeout: callsLast, Size: maxCalls,
+	return ruleset{addresses(1, "open"), addresses(2, "management"), &nftables.Set{
+		Table: table, ID: 3, Name: "calls", KeyType: call, Dynamic: true, HasTimeout: true, Timeout: callsLast, Size: maxCalls,
 	}}
 }
 
