@@ -11,28 +11,34 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
 - [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
+- [The operator's own certificate](decisions/api-certificate.md)
 - [The API and its client](decisions/api.md)
 - [What applying a change costs](decisions/apply-cost.md)
 - [What a token may do](decisions/authority.md)
 - [The bench](decisions/bench.md)
 - [Blocks](decisions/blocks.md)
+- [Old data crosses a bridge](decisions/bridge.md)
 - [Who holds the bucket's key](decisions/bucket-signatures.md)
+- [Asking a bucket for its versions](decisions/bucket-versions.md)
 - [Room in the kernel's cells](decisions/cells.md)
 - [The checker](decisions/checker.md)
 - [CI](decisions/ci.md)
 - [Closing networks, not addresses](decisions/closed-networks.md)
+- [One cluster clock](decisions/cluster-clock.md)
 - [A cold return](decisions/cold-return.md)
 - [Keeping the collector out of the applier's way](decisions/collections.md)
 - [A trail with every effect](decisions/complete-trail.md)
 - [A console that acts](decisions/console-that-acts.md)
+- [One owner for each name under .internal](decisions/delegated-zones.md)
 - [Reading and writing disk files](decisions/disk-files.md)
 - [Moving a disk between hosts](decisions/disk-moves.md)
 - [Disks and stores are records](decisions/disk-records.md)
 - [Snapshots of disks](decisions/disk-snapshots.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
 - [What one client can take](decisions/exhaustion.md)
-- [Rules and blocks that expire](decisions/expiry.md)
+- [Rules and blocks that expire](decisions/expiry.md) (partly superseded)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
+- [A host asks its peers for the controllers](decisions/finding-controllers.md)
 - [Floating addresses](decisions/floating-addresses.md) (partly superseded)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [Real guests](decisions/guests.md)
@@ -46,19 +52,21 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The kernel filter in eBPF](decisions/kernel-filter.md)
 - [Editions, lanes and tallies](decisions/lanes.md)
 - [A zone of 4,000 hosts is lost, and returns](decisions/large-zone.md)
+- [What a host's counts of bytes can lose](decisions/last-counts.md)
 - [Leases that count from the last grant](decisions/last-grant.md)
 - [The layout, and a cold review of it](decisions/layout.md)
 - [The lease](decisions/lease.md)
 - [Limits of bandwidth and disk](decisions/limits.md)
 - [The link: sealed datagrams that any replica can send](decisions/link.md) (partly superseded)
 - [Live moves](decisions/live-moves.md)
+- [The lost page, and the large guest that did not move](decisions/lost-page.md)
 - [The models](decisions/model.md)
 - [Mutants as overlays](decisions/mutants.md)
 - [Names without guesses](decisions/names-without-guesses.md)
 - [Names](decisions/names.md) (partly superseded)
 - [Masquerading without guesses](decisions/nat.md)
 - [The nftables filter](decisions/nftables.md) (superseded)
-- [One way to upgrade](decisions/one-way-to-upgrade.md)
+- [One way to upgrade](decisions/one-way-to-upgrade.md) (partly superseded)
 - [Storing what a write still asks](decisions/operations.md)
 - [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
 - [The packet path of the userspace filter](decisions/packet-path.md)
@@ -69,7 +77,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Public addresses](decisions/public-addresses.md)
 - [One way to pull](decisions/pulls.md)
 - [Quarantine](decisions/quarantine.md)
-- [How replicas check their state](decisions/replica-checks.md)
+- [Renewing guests in place](decisions/renewal.md)
+- [A result counts once most voters have repeated it](decisions/repeated-results.md)
+- [How replicas check their state](decisions/replica-checks.md) (partly superseded)
 - [Rescue](decisions/rescue.md)
 - [The restarted voter](decisions/restarted-voter.md)
 - [A restore reopens nothing](decisions/restore-review.md)
@@ -85,19 +95,26 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The serial console](decisions/serial-console.md)
 - [Callers of `status` share a check](decisions/shared-status.md)
 - [A flooded host sheds the tenant](decisions/shedding.md)
+- [A new address is shut by its own machine](decisions/shield.md)
 - [The simulation](decisions/simulation.md)
 - [Finding a host that is slow](decisions/slow-hosts.md)
+- [The snapshots' keys](decisions/snapshot-keys.md)
 - [Readers get frozen copies of the state](decisions/snapshots.md) (partly superseded)
 - [The state machine](decisions/state-machine.md) (partly superseded)
+- [The store is sealed](decisions/store-seal.md)
 - [The store](decisions/store.md)
 - [Stub hosts](decisions/stub-hosts.md)
 - [Summonses: a healthy host is not fenced for its controller](decisions/summons.md)
 - [Suspending a large tenant](decisions/suspension.md)
 - [Letting a swap take its allowance in advance](decisions/swaps-in-advance.md)
-- [Terraform: a replacement that is refused](decisions/terraform-replacements.md)
+- [A switch of disks is noted after it is decided, and before the new disk boots](decisions/switch-notes.md)
+- [Terraform: a replacement that is refused](decisions/terraform-replacements.md) (partly superseded)
+- [Terraform: one resource for one object](decisions/terraform-whole-objects.md)
 - [Terraform: what is a resource?](decisions/terraform.md) (partly superseded)
 - [Judging tokens on facts that hold](decisions/token-authority.md)
 - [The tunnel's secret](decisions/tunnel-secret.md)
+- [One reader of typed times](decisions/typed-times.md)
+- [A history must clear the time on 0.4.0](decisions/uncleared-tenants.md)
 - [How a change reaches the hosts](decisions/update-scheme.md)
 - [The upgrade from 0.2.3](decisions/upgrade.md) (superseded)
 - [Usage](decisions/usage.md)
@@ -112,6 +129,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The baseline](measurements/baseline.md)
 - [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
 - [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
+- [What the fixes of root causes cost at the peak](measurements/cost-of-root-fixes.md)
 - [The fault workloads at 4,000 hosts](measurements/faults-at-size.md)
 - [Five times Kestrel on five controllers](measurements/five-times-kestrel.md)
 - [A controller's memory over half an hour](measurements/half-an-hour.md)
@@ -184,6 +202,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
 - [A prefix length could still become a description](bugs/api/prefix-length-became-description.md)
 - [A preview said that a block would be altered, and it was not](bugs/api/preview-showed-unchanged-block.md)
+- [A config file with no authority made a useless join token](bugs/api/public-config-made-useless-join-token.md)
 - [A stray quote left rows of a list unblocked](bugs/api/quote-swallowed-rows-of-blocks.md)
 - [A read-only token read what was typed at a serial console](bugs/api/read-only-token-read-console.md)
 - [Adding a block again after the clocks leapt lifted it early](bugs/api/readded-block-lifted-early.md)
@@ -191,11 +210,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A block that was added again under slow clocks kept only its first term](bugs/api/readded-block-under-slow-clocks.md)
 - [`rule add` could alter a rule with no note](bugs/api/refused-preview-unmentioned.md)
 - [A controller that was removed while it joined got the authority's key](bugs/api/removed-joiner-got-the-key.md)
+- [A chain with a renewed issuer depended on its order](bugs/api/renewed-issuer-passed-over.md)
 - [A repeated `agent join` ignored its flags](bugs/api/repeated-join-ignored-flags.md)
 - [A limited token reached another group's data through a snapshot](bugs/api/reset-gave-forbidden-snapshot.md)
 - [A block outlasted its end if the controller restarted just after a reboot](bugs/api/restart-after-reboot-kept-a-block.md)
 - [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
 - [An edit of one rule altered another](bugs/api/rule-edit-altered-another.md)
+- [A search of the log of ports](bugs/api/search-with-no-port-timed-out.md)
 - [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
 - [A rule that ended on time took its group's longer ones](bugs/api/short-rule-took-long-rules.md)
 - [One slow search of the log of ports locked the operators out](bugs/api/slow-search-locked-operators-out.md)
@@ -215,18 +236,22 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`wait` succeeded while the change's VM still ran, or never started](bugs/api/wait-forgets-vms.md) (superseded)
 - [The client's watchdog spun during a long download](bugs/api/watchdog-spun-in-long-download.md)
 
+## Bugs: clock
+
+- [A restore went by one machine's clock](bugs/clock/restore-went-by-one-clock.md)
+
 ## Bugs: disks
 
 - [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
-- [A store that was accepted during a census booted an old disk](bugs/disks/accept-in-census-booted-old-disk.md)
-- [A guest that ran on in a replaced store lost its later writes](bugs/disks/accept-lost-running-guests-writes.md)
+- [A store that was accepted during a census booted an old disk](bugs/disks/accept-in-census-booted-old-disk.md) (superseded)
+- [A guest that ran on in a replaced store lost its later writes](bugs/disks/accept-lost-running-guests-writes.md) (superseded)
 - [Accepting a store for one VM booted another's superseded disk](bugs/disks/accepted-store-booted-superseded-disk.md) (partly superseded)
 - [An accepted store could stay behind the one that it replaced](bugs/disks/accepted-store-stayed-behind.md)
 - [A disk's read error was reported as a fault of the network](bugs/disks/bad-sector-blamed-on-network.md)
 - [A bare layer of 0.3.0 replaced a good disk](bugs/disks/bare-layer-replaced-disk.md)
 - [A store that hung, or had turned itself read-only, counted as healthy](bugs/disks/broken-store-called-healthy.md)
 - [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
-- [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md)
+- [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md) (superseded)
 - [A host was not told that its census had ended](bugs/disks/census-end-kept-heir.md)
 - [A census refuses the snapshot of a guest that runs](bugs/disks/census-refuses-running-guests-snapshot.md)
 - [A census skipped a host that had never started](bugs/disks/census-skipped-unstarted-host.md)
@@ -234,13 +259,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
 - [One copied folder kept all stopped guests off after a restore](bugs/disks/copied-folder-held-census.md)
 - [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
-- [A copy from before the upgrade passed for a running guest's disk](bugs/disks/copy-from-before-upgrade-unseen.md)
-- [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md)
-- [Three kinds of copy from a guest's last boot passed for its disk](bugs/disks/copy-of-same-boot-unseen.md)
-- [A file that was copied over a running guest's disk went unnoticed](bugs/disks/copy-over-running-disk-unseen.md)
-- [A copy over the disk of a guest from before 0.4.0 goes unseen](bugs/disks/copy-over-upgraded-guest-boots.md)
+- [A copy from before the upgrade passed for a running guest's disk](bugs/disks/copy-from-before-upgrade-unseen.md) (superseded)
+- [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md) (superseded)
+- [Three kinds of copy from a guest's last boot passed for its disk](bugs/disks/copy-of-same-boot-unseen.md) (superseded)
+- [A file that was copied over a running guest's disk went unnoticed](bugs/disks/copy-over-running-disk-unseen.md) (superseded)
+- [A copy over the disk of a guest from before 0.4.0 goes unseen](bugs/disks/copy-over-upgraded-guest-boots.md) (superseded)
 - [A guest on a kept disk that ignored its button blocked its VM for good](bugs/disks/deaf-guest-blocked-its-vm.md)
 - [The trail said "deleted" of data that stayed](bugs/disks/deleted-snapshot-stayed.md)
+- [A deletion during a series' encryption was called damage](bugs/disks/deletion-held-encryption-up.md)
 - [A disk that was discarded before the backup held its VM](bugs/disks/discarded-disk-held-vm.md)
 - [A disk booted on another image than its own](bugs/disks/disk-booted-on-another-image.md) (superseded)
 - [Another tenant got a guest's disk and console](bugs/disks/disk-given-away.md) (superseded)
@@ -252,7 +278,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One guest's trouble stopped the agent](bugs/disks/full-disk-stopped-agent.md)
 - [A store of 0.3.1 with no free block could not be adopted](bugs/disks/full-store-not-adopted.md)
 - [One 404 from a proxy made a sweep delete a snapshot's data](bugs/disks/gateway-404-lost-snapshot.md)
-- [Going back to a replaced store rolls back the host's other VMs](bugs/disks/going-back-rolls-back-neighbours.md)
+- [Going back to a replaced store rolls back the host's other VMs](bugs/disks/going-back-rolls-back-neighbours.md) (superseded)
 - [After an ignored reboot, growing a disk succeeded and was not done](bugs/disks/grow-confirmed-but-not-done.md)
 - [A guest booted blank and showed as running](bugs/disks/guest-booted-blank.md) (superseded)
 - [A guest booted on half an image](bugs/disks/guest-booted-on-half-an-image.md) (superseded)
@@ -270,13 +296,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A bucket stayed unusable after its retention was removed](bugs/disks/locked-trial-outlasted-lock.md)
 - [A running guest that lost its folder showed as crashed](bugs/disks/lost-folder-showed-crashed.md) (superseded)
 - [A bucket that had lost an object failed all of that VM's later snapshots](bugs/disks/lost-object-ended-snapshots.md)
-- [A pulse that the store lost condemned a sound disk](bugs/disks/lost-pulse-condemned-disk.md)
+- [A pulse that the store lost condemned a sound disk](bugs/disks/lost-pulse-condemned-disk.md) (superseded)
 - [A lowered disk limit stalled the next snapshot](bugs/disks/lowered-limit-stalled-snapshot.md)
 - [A disk that was copied over a guest booted with no crash shown](bugs/disks/mixed-disk-booted-unseen.md) (superseded)
 - [A move put a guest on other bytes of its image](bugs/disks/move-swapped-image-bytes.md)
 - [An old copy of a store booted after its host's orderly shutdown](bugs/disks/old-copy-booted-after-shutdown.md)
 - [A bucket's outage put sound snapshots in doubt](bugs/disks/outage-put-snapshots-in-doubt.md)
 - [A store that filled during a snapshot stayed full](bugs/disks/paused-guest-pinned-scratch.md)
+- [After a power cut, the latest disk could count as an old copy](bugs/disks/power-cut-disk-counted-as-old.md)
 - [A power cut lost a new guest's base](bugs/disks/power-cut-lost-base.md)
 - [Copying a missing folder back booted a blank disk](bugs/disks/put-back-booted-blank.md) (superseded)
 - [Copying a missing folder back booted half a disk](bugs/disks/put-back-booted-half.md) (superseded)
@@ -285,12 +312,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A read error showed the host's path](bugs/disks/read-error-showed-path.md)
 - [Work went to hosts that could not use the repository](bugs/disks/read-only-repository-passed.md)
 - [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
-- [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md)
+- [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md) (superseded)
 - [A store that an accepted copy had replaced still booted](bugs/disks/replaced-store-booted-after-accept.md)
 - [A rescue image's download ignored a new URL](bugs/disks/rescue-image-ignored-new-url.md)
 - [After a restore, the advised import deleted the newest disk](bugs/disks/restore-advised-older-disk.md)
 - [A restore booted the disk from before an import](bugs/disks/restore-booted-disk-from-before-import.md)
 - [A restore booted the disk that a move had left behind](bugs/disks/restore-booted-old-disk.md)
+- [A restore brought a replaced store back, and an old disk booted](bugs/disks/restore-forgot-accepted-store.md)
 - [A restore forgot kept disks](bugs/disks/restore-forgot-kept-disks.md)
 - [After a restore, the advice hid that a later disk had an heir too](bugs/disks/restore-hid-later-disks-heir.md)
 - [A restore booted an old disk if the later one's host was absent](bugs/disks/restore-missed-disk-on-absent-host.md)
@@ -301,12 +329,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
 - [A snapshot did not wait for a restore's census](bugs/disks/snapshot-skips-census.md)
 - [One snapshot after another took a guest past its disk limit](bugs/disks/snapshots-passed-disk-limit.md)
+- [A store was accepted while a disk was being copied into the former one](bugs/disks/store-changed-under-copy.md)
 - [A tenant saw the bucket's address in an error](bugs/disks/tenant-saw-bucket-address.md)
+- [A stopped guest seemed to have lost its last count in an upgrade](bugs/disks/test-guest-counted-after-unmount.md)
 - [A guest's trim failed its snapshot, and could fill the store](bugs/disks/trim-failed-snapshot.md)
 - [A live move left a guest running on both hosts](bugs/disks/two-copies-ran-under-a-mount.md)
 - [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
 - [A restore held a VM for a copy that was never whole](bugs/disks/unfinished-move-held-vm.md)
-- [A guest whose file has lost both its names cannot be saved](bugs/disks/unlinked-guest-cannot-be-saved.md)
+- [A guest whose file has lost both its names cannot be saved](bugs/disks/unlinked-guest-cannot-be-saved.md) (superseded)
 - [Two refusals misled about a disk that waits for its VM's start](bugs/disks/unmade-disk-misexplained.md)
 - [A restore held a VM for a disk that was never made](bugs/disks/unmade-heir-held-vm.md)
 - [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
@@ -384,6 +414,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restore applied an old `--force` to a later boot](bugs/guests/restore-cut-power.md)
 - [After `resume-guests`, live moves failed because the host "is shutting down"](bugs/guests/resumed-host-could-not-be-drained.md)
 - [Sentences stood for states](bugs/guests/sentences-were-states.md)
+- [A source's QEMU aborted in a live move](bugs/guests/source-qemu-aborted-in-move.md)
 - [A start whose move failed booted on the host in maintenance](bugs/guests/start-landed-on-host-in-maintenance.md)
 - [A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it](bugs/guests/stop-confirmed-by-drain.md)
 - [After a restore undid a stop, the next stop cut the power at once](bugs/guests/stop-cut-power-at-once.md) (superseded)
@@ -433,6 +464,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A dead rack freezes the witnesses and relays](bugs/leases/dead-neighbours.md)
 - [A slow host got new VMs a minute after it was drained](bugs/leases/drained-slow-host-reopened.md)
 - [A witness's fast clock ended another host's wait early](bugs/leases/fast-witness-clock.md)
+- [A fleet that was off while its controllers were replaced stayed dark](bugs/leases/fleet-that-was-off-stayed-dark.md)
 - [A follower declared another follower's host off](bugs/leases/follower-declared-anothers-host-off.md)
 - [Forgotten vouches lengthen a wait](bugs/leases/forgotten-vouches-lengthen-a-wait.md)
 - [A lagging host went dark as an outage began](bugs/leases/lease-ran-out-as-outage-began.md)
@@ -506,9 +538,12 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A change is late when the only follower dies](bugs/log/only-follower-dies.md)
 - [`controller remove` takes a voter that the quorum needs](bugs/log/remove-leaves-no-quorum.md)
 - [A removed host was still named, and that crashed every controller](bugs/log/removed-host-still-named.md)
+- [The library's purger deleted a log that was being reopened](bugs/log/reopened-log-was-purged.md)
+- [A replay without a quorum showed nothing](bugs/log/replay-without-quorum-showed-nothing.md)
 - [Every controller panics as it becomes leader](bugs/log/restart-panics.md)
 - [A restarted voter waited for disks that had been slow](bugs/log/restarted-voter-waited-for-old-disks.md)
 - [A rule's ttl counts from before its commit](bugs/log/rule-ttl-counts-before-commit.md)
+- [A controller's replacement that took over 100 s was a script's loop](bugs/log/slow-replacement-was-a-script.md)
 - [Slow voters elect nobody](bugs/log/slow-voters-elect-nobody.md)
 - [A snapshot kept a record that memory had altered](bugs/log/snapshot-kept-altered-record.md)
 - [A stalled log reader stops a leader, or darkens a host](bugs/log/stalled-log.md)
@@ -521,6 +556,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A deleted VM's name gave SERVFAIL in an outage](bugs/names/deleted-name-failed-in-outage.md)
 - [An emptied group's name gave `SERVFAIL` through an outage](bugs/names/emptied-group-failed-in-outage.md)
 - [An empty group's name did not follow the groups beneath it](bugs/names/empty-parent-group-was-stale.md)
+- [A dot within a label put a name in a delegated zone](bugs/names/escaped-dot-went-upstream.md)
 - [The forwarder altered or lost valid messages](bugs/names/forwarder-rewrote-answers.md)
 - [A group's name gave members whose removal was confirmed](bugs/names/group-name-kept-removed-member.md)
 - [Groups' names failed under the documented rate](bugs/names/group-names-failed-under-limit.md)
@@ -694,6 +730,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
 - [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
 - [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
+- [A deposed resource reset its successor's limits](bugs/terraform/terraform-deposed-limits-reset.md)
 - [A destroy's plan showed rules as going that would stay](bugs/terraform/terraform-destroy-showed-others-rules.md)
 - [A saved plan took an address from a VM that it had not shown](bugs/terraform/terraform-detached-unplanned.md)
 - [After a killed apply, Terraform revoked nothing](bugs/terraform/terraform-disowned-rules.md) (superseded)
@@ -728,6 +765,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Terraform destroyed or changed what was not its to change](bugs/terraform/terraform-took-what-was-not-its-own.md)
 - [Access outlasted a Terraform rule's `until`](bugs/terraform/terraform-until-never-ended.md)
 - [A Terraform update of a label undid a revocation](bugs/terraform/terraform-update-undid-revocation.md)
+- [A plan's warning missed leaks](bugs/terraform/terraform-warning-missed-leaks.md)
 - [A successful Terraform apply wiped groups' rules](bugs/terraform/terraform-wiped-rules.md) (superseded)
 - [A block was not handed to a resource that had it only for a time](bugs/terraform/timed-copy-hid-heir.md)
 - [A block's timed twin hid that its permanent line had gone](bugs/terraform/timed-twin-hid-drift.md)
@@ -762,11 +800,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
 - [Fixes had left some tests narrower than before](bugs/tests/tests-narrowed-by-fixes.md)
 - [The test of the upgrade from 0.2.3 timed the tests beside it](bugs/tests/upgrade-gap-timed-neighbours.md)
+- [A test of the upgrade took the old release's log for the new one's](bugs/tests/upgrade-wait-read-old-log.md)
 - [A controller in a test took over 10 s to open its folder](bugs/tests/write-back-stalled-clusters.md)
 
 ## Bugs: upgrades
 
 - [A refused grant of 0.4.0 passed the checks in three more ways](bugs/upgrades/altered-state-accepted.md)
+- [The upgrade's check passed a host that would take no new VM](bugs/upgrades/check-missed-direct-io.md)
 - [One damaged history halted sound controllers at the upgrade](bugs/upgrades/damaged-history-halted-upgrade.md)
 - [An agent that is upgraded before the controllers deletes no disk](bugs/upgrades/early-agent-keeps-disks.md) (superseded)
 - [A restart and a later flush reset connections from 0.3.0](bugs/upgrades/flush-reset-upgraded-connections.md) (superseded)

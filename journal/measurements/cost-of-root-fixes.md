@@ -3,7 +3,7 @@
 The fixes that touch the way of a change are [repeated results](../decisions/repeated-results.md) and [the cluster clock](../decisions/cluster-clock.md). They were measured together, and not each by itself.
 
 `bin/palisade-lab bench workloads/kestrel-peak.json --seed 27011` ran for its full two minutes on a 32-core AMD EPYC VM with nothing else on it, in turn with 0.5.0. Every promise held in all six runs.
-The new code was that of "List the route for times as open to tenants", before the testers' fixes and the deletion of the old rules. All runs had the same seed.
+The new code was that of the commit "List the route for times as open to tenants, and shorten the README's list of bugs", before the testers' fixes and the deletion of the old rules. All runs had the same seed.
 
 | run | 0.5.0: p50, p99, p99.9 in ms | cores | new: p50, p99, p99.9 in ms | cores |
 | --- | --- | --- | --- | --- |
