@@ -375,3 +375,18 @@ func TestEveryEntryAboutASnapshotIsInItsVMsTrail(t *testing.T) {
 		equal(t, entry.What, fmt.Sprint(entry.Concerns), fmt.Sprint([]id.VM{f.vm("db").ID}))
 	}
 }
+
+// The series would be swept again a day later, but until then the trail would say that data is deleted which is still there.
+func TestTheLateReportOfACaptureIsNotTakenForItsSweep(t *testing.T) {
+	f := snapshotFixture(t)
+	f.must(f.snapshotOfDB("a"))
+	taking := f.shot("a")
+	f.must(f.deletion("a"))
+	f.ends(taking, "")
+	awaiting := f.snapshots.all.Get(taking.ID)
+	if awaiting == nil {
+		t.Fatal("the snapshot is forgotten before its sweep")
+	}
+	f.ends(awaiting, "")
+	equal(t, "whether it is listed after its sweep", f.snapshots.all.Get(taking.ID) != nil, false)
+}

@@ -1,8 +1,8 @@
 about: The late report of a capture counts as that of the sweep of a snapshot which has failed or been deleted since.
 tests:
-  - package: internal/lab/sim/disks
-    run: TestSnapshotsKeepTheirPromises
-    says: leave nothing
+  - package: internal/controller/state
+    run: TestTheLateReportOfACaptureIsNotTakenForItsSweep
+    says: forgotten before its sweep
 edits:
   - file: internal/controller/state/tenant_snapshot_work.go
     old: |
