@@ -113,6 +113,7 @@ linters:
             - "**/internal/controller/replica/**"
             - "**/internal/controller/scheduler/**"
             - "**/internal/controller/consensus/core/**"
+            - "**/internal/host/agent/core/**"
             - "!$test"
           allow: [net/netip, net/url]
           deny:
@@ -139,7 +140,7 @@ linters:
       - std-error-handling # unchecked Close, Flush and printing
     rules:
       - linters: [forbidigo]
-        path-except: internal/(core|controller/state|controller/clock|controller/replica|controller/scheduler|controller/consensus/core)/
+        path-except: internal/(core|controller/state|controller/clock|controller/replica|controller/scheduler|controller/consensus/core|host/agent/core)/
       - linters: [forbidigo]
         path: _test\.go$
 

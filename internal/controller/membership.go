@@ -66,7 +66,7 @@ func (c *controller) followAddresses(ctx context.Context, keeper *reachable.Keep
 			now.Bound = own.Update(c.Now(), now.Bound)
 			if keeper != nil {
 				st := c.replica.State()
-				keeper.Follow(reachable.View{Recorded: c.recordedAddresses(st), At: st.Ledger().Version(), Enforced: st.EnforcedUpTo(id.Fleet), Own: now.Bound})
+				keeper.Follow(policy.AddressView{Recorded: c.recordedAddresses(st), At: st.Ledger().Version(), Enforced: st.EnforcedUpTo(id.Fleet), Own: now.Bound})
 			}
 			err = c.putRecord(ctx, now)
 		}

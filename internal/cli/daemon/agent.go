@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/tally"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
@@ -83,7 +84,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 		Tally: tally.Open(plane.filter, filepath.Join(h.DataDir(), "tally"), log),
 		// A host's shutdown stops its guests before its agent, and a restart of the agent does not.
 		HostStops: func() bool { return qemu.HostStops(qemuDir(filepath.Dir(h.DataDir()))) },
-		OnStatus: func(s agent.Status) {
+		OnStatus: func(s core.Status) {
 			if s.Served {
 				latest.Store(new(s.Replica.String()))
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
@@ -77,7 +78,7 @@ func (d *daemon) postBy(ctx context.Context, client *http.Client, to policy.Endp
 	return wire.Unmarshal(body, out)
 }
 
-func (d *daemon) AskForKeys(request *KeyRequest) {
+func (d *daemon) AskForKeys(request *core.KeyRequest) {
 	if d.transfers.ctx.Err() != nil {
 		return
 	}
@@ -97,7 +98,7 @@ func (d *daemon) AskForKeys(request *KeyRequest) {
 	})
 }
 
-func (d *daemon) Abandon(*KeyRequest) { d.abandon() }
+func (d *daemon) Abandon(*core.KeyRequest) { d.abandon() }
 
 // conclude gives the core the outcome of a transfer, unless the agent is stopping.
 func (d *daemon) conclude(event func(now time.Time)) {
@@ -106,18 +107,18 @@ func (d *daemon) conclude(event func(now time.Time)) {
 	}
 }
 
-func (d *daemon) Decode(p *Pull, answer []byte) {
+func (d *daemon) Decode(p *core.Pull, answer []byte) {
 	if d.transfers.ctx.Err() != nil {
 		return
 	}
-	awaited := !p.Cold && p.asksFirstFor(false)
+	awaited := p.Awaited()
 	d.transfers.Go(func() {
 		pulled, err := d.prepare(answer, awaited)
 		d.conclude(func(now time.Time) { d.core.Pulled(now, p, pulled, err) })
 	})
 }
 
-func (d *daemon) prepare(encoded []byte, awaited bool) (*Pulled, error) {
+func (d *daemon) prepare(encoded []byte, awaited bool) (*core.Pulled, error) {
 	answer := new(wire.Pulled)
 	if err := answer.Decode(encoded); err != nil {
 		return nil, err
@@ -144,10 +145,10 @@ func (d *daemon) prepare(encoded []byte, awaited bool) (*Pulled, error) {
 var decoding = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 // decodeInTurn makes no answer wait that the lease awaits. A host has only a few such pulls, and would shed a tenant whose answer waited.
-func (d *daemon) decodeInTurn(answer *wire.Pulled, size int, awaited bool) (*Pulled, error) {
+func (d *daemon) decodeInTurn(answer *wire.Pulled, size int, awaited bool) (*core.Pulled, error) {
 	if size > wire.MaxDatagram && !awaited {
 		decoding <- struct{}{}
 		defer func() { <-decoding }()
 	}
-	return Decode(answer, d.Host)
+	return core.Decode(answer, d.Host)
 }

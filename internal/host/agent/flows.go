@@ -24,8 +24,7 @@ func (d *daemon) serveFlows() {
 func (d *daemon) agreedTime() (ahead time.Duration, known bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	mark := d.core.memo.Mark
-	return time.UnixMilli(int64(mark.Time)).Sub(time.Unix(0, mark.At)), mark.knowsTime()
+	return d.core.AgreedTime()
 }
 
 func (d *daemon) answerCall(ctx context.Context, vms driver.Driver, call vm.Call) (vm.Answer, error) {

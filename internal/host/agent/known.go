@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 )
 
 // known is the controllers that the cluster has named, and the hosts that can name later ones. A backup may be restored where any controller was.
@@ -14,12 +15,9 @@ type known struct {
 	Peers   []netip.AddrPort `json:"peers,omitempty"`
 }
 
-// formerKept bounds a search, which takes under half a second for each controller, and a second for each peer.
-const formerKept = 32
-
-func (k known) after(s Saved) known {
+func (k known) after(s core.Saved) known {
 	former := slices.DeleteFunc(slices.Concat(k.Present, k.Former), func(addr string) bool { return slices.Contains(s.Controllers, addr) })
-	next := known{Present: s.Controllers, Former: former[:min(len(former), formerKept)]}
+	next := known{Present: s.Controllers, Former: former[:min(len(former), core.FormerKept)]}
 	for _, peer := range s.Peers {
 		next.Peers = append(next.Peers, peer.IP())
 	}

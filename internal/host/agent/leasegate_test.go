@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
@@ -22,6 +23,8 @@ type promptController struct {
 	agent   *daemon
 	channel wire.Channel
 	running []id.VM
+	// reset answers the first pull.
+	reset *wire.Pulled
 }
 
 func (*promptController) Addr() netip.AddrPort { return netip.MustParseAddrPort("127.0.0.1:1") }
@@ -29,6 +32,10 @@ func (*promptController) Addr() netip.AddrPort { return netip.MustParseAddrPort(
 func (*promptController) Serve(context.Context, func(netip.AddrPort, []byte)) {}
 
 func (c *promptController) Send(to netip.AddrPort, datagram []byte) {
+	if wire.KindOf(datagram) == wire.KindPull {
+		c.answerPull(policy.EndpointFrom(to), datagram)
+		return
+	}
 	var a wire.Ack
 	if body, ok := c.channel.Open(datagram); !ok || a.Parse(body) != nil || a.Request == nil {
 		return
@@ -38,6 +45,34 @@ func (c *promptController) Send(to netip.AddrPort, datagram []byte) {
 	}
 	grant := c.channel.Seal(nil, &wire.Update{Token: 1, From: 1, To: 1, Answer: &wire.Answer{Request: a.Request.ID, Granted: 1}})
 	go c.agent.do(func(now time.Time) { c.agent.core.Datagram(now, policy.EndpointFrom(to), grant) })
+}
+
+// answerPull sends one part, in place of which keyed gives the core its reset.
+func (c *promptController) answerPull(from policy.Endpoint, datagram []byte) {
+	var q wire.PullRequest
+	if body, ok := c.channel.Open(datagram); !ok || wire.Unmarshal(body, &q) != nil || q.Pull == nil || q.Pull.Epoch != 0 {
+		return
+	}
+	part := c.channel.Seal(nil, &wire.Parts{ID: q.ID, Turn: q.Turn, Size: 1, Bytes: []byte{0}})
+	go c.agent.do(func(now time.Time) { c.agent.core.Datagram(now, from, part) })
+}
+
+// keyed is a daemon that needs no connection for its keys, and decodes nothing.
+type keyed struct {
+	*daemon
+	keys wire.Keys
+}
+
+func (k keyed) AskForKeys(r *core.KeyRequest) {
+	go k.do(func(time.Time) { k.core.Keyed(r, wire.EpochKeys{Epoch: 1, Keys: k.keys}, nil) })
+}
+
+func (k keyed) Decode(p *core.Pull, _ []byte) {
+	reset := k.Socket.(*promptController).reset
+	loaded := core.Catchup{Edit: policy.Edit{Tenant: reset.Update.Profile.Tenants[0]}, To: 1, Table: policy.NewTable()}
+	go k.do(func(now time.Time) {
+		k.core.Pulled(now, p, &core.Pulled{Pulled: reset, Catchups: []core.Catchup{loaded}}, nil)
+	})
 }
 
 func (c *promptController) heardRunning() (vms []id.VM) {
@@ -58,22 +93,20 @@ func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) 
 		Tunnel: netip.MustParseAddrPort("127.0.0.1:2"), Socket: c, Log: slog.New(slog.DiscardHandler),
 	})
 	c.agent = d
+	const tenant = 1
+	profile := &wire.Profile{Session: 1, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(c.Addr()), Tenants: []id.Tenant{tenant}}
+	c.reset = &wire.Pulled{Epoch: 1, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(vms...).Specs}
+	for i := range c.reset.VMs {
+		c.reset.VMs[i].Tenant = tenant
+	}
 	if err := d.start(); err != nil {
 		t.Fatal(err)
 	}
 	go func() { _ = d.runVMs(t.Context()) }()
 	synctest.Wait()
-	d.do(func(now time.Time) {
-		const tenant = 1
-		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr, Tenants: []id.Tenant{tenant}}
-		answer := &wire.Pulled{Epoch: 1, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(vms...).Specs}
-		for i := range answer.VMs {
-			answer.VMs[i].Tenant = tenant
-		}
-		d.core.useKeys(wire.EpochKeys{Epoch: 1, Keys: keys})
-		d.core.pulls.open = []*Pull{{}}
-		loaded := Catchup{Edit: policy.Edit{Tenant: tenant}, To: 1, Table: policy.NewTable()}
-		d.core.Pulled(now, d.core.pulls.open[0], &Pulled{Pulled: answer, Catchups: []Catchup{loaded}}, nil)
+	d.do(func(time.Time) {
+		d.core.Env = keyed{d, keys}
+		d.core.SetControllers([]policy.Endpoint{{Addr: 1, Port: 1}})
 	})
 	synctest.Wait()
 	return c

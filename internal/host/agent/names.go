@@ -7,44 +7,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 )
-
-// NameBook is the part of a names.Book that follows the filter.
-type NameBook interface {
-	Resume(names.Position, names.Serial)
-	Follow(u *policy.Update, has func(id.Tenant) bool, apply func(names.Serial) error) error
-}
-
-func (c *Core) resumeNames() {
-	if c.Names != nil {
-		c.Names.Resume(names.Position{Epoch: c.epoch, Head: c.head, Behind: c.storedBehind}, c.memo.Names)
-	}
-}
-
-// applyWithNames gives an update to the filter and to the book of names, as one step.
-func (c *Core) applyWithNames(p *policy.Update) error {
-	if c.Names == nil {
-		return c.Filter.Apply(p)
-	}
-	hasTenant := func(t id.Tenant) bool { return has(c.held, t) || c.findLoading(t) != nil }
-	return c.Names.Follow(p, hasTenant, func(serial names.Serial) error {
-		if m := c.memo; m.Names != serial {
-			m.Names = serial
-			if err := c.remember(m); err != nil {
-				return err
-			}
-		}
-		return c.Filter.Apply(p)
-	})
-}
 
 // NameServer answers the DNS queries of a host's VMs.
 type NameServer interface {
-	NameBook
+	core.NameBook
 	// Serve returns when its context ends. ask fills in the question's epoch and head.
 	// silent reports whether the host already knows that no controller answers.
 	Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error), silent func() bool)
@@ -67,7 +38,7 @@ type nameClient struct {
 }
 
 func (c nameClient) silent() (silent bool) {
-	c.do(func(now time.Time) { silent = c.core.hearsNoController(now) })
+	c.do(func(now time.Time) { silent = c.core.HearsNoController(now) })
 	return silent
 }
 
@@ -89,7 +60,7 @@ func (c nameClient) askNth(ctx context.Context, n int, q names.Question) (answer
 	}
 	defer c.turns.Release(1)
 	var replica policy.Endpoint
-	c.do(func(time.Time) { q.Epoch, q.Head, replica = c.core.epoch, c.core.head, c.core.nthReplica(n) })
+	c.do(func(time.Time) { q, replica = c.core.Dated(q), c.core.NthReplica(n) })
 	err = c.post(ctx, replica, wire.NamePath, q, &answer)
 	return answer, err
 }

@@ -1,3 +1,4 @@
+// Package agent keeps one host's filter and VMs in step with the controllers. It gives package core its sockets, a clock, a disk and a VM driver.
 package agent
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
@@ -37,7 +39,7 @@ type Config struct {
 	// Peers are the hosts that were witnesses at enrolment. They are asked, after later ones, if no controller answers.
 	Peers       []netip.AddrPort
 	TLS         *tls.Config
-	Certificate Certificate
+	Certificate core.Certificate
 	Filter      filter.Filter
 	// OpenDriver may take long. So may the function that it returns, which closes the driver.
 	OpenDriver func() (driver.Driver, func(), error)
@@ -67,14 +69,7 @@ type Config struct {
 	// HostStops is asked once Run's context has ended. It tells the host's shutdown from the end of the agent alone.
 	HostStops func() bool
 	// OnStatus is told of each change of the status, but for its Head. It must not block.
-	OnStatus func(Status)
-}
-
-// Certificate is the one that Config.TLS shows.
-type Certificate interface {
-	Expires() time.Time
-	// Explain names the certificate in an error that it has caused.
-	Explain(error) error
+	OnStatus func(core.Status)
 }
 
 // daemon is a Core's Env in the real world.
@@ -95,10 +90,10 @@ type daemon struct {
 
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
 	mu     sync.Mutex
-	core   *Core
+	core   *core.Core
 	gate   *leaseGate
 	known  known
-	status Status
+	status core.Status
 	timer  *time.Timer
 	due    time.Time
 	// abandon ends the latest request for keys.
@@ -207,7 +202,7 @@ func (d *daemon) start() (err error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.core, err = NewCore(d.Now(), CoreConfig{
+	d.core, err = core.New(d.Now(), core.Config{
 		Host: d.Host, Kind: d.Kind, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
 		Resolvers: d.Resolvers, Wall: time.Now, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, Names: d.Names, Certificate: d.Certificate,
 		Rand: unpredictable(),

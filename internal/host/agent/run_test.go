@@ -43,11 +43,14 @@ func (g *granting) Serve(ctx context.Context, handle func(netip.AddrPort, []byte
 	}
 }
 
+// memoWith is what an agent leaves in the filter that had epoch, version and session 1.
+func memoWith(keys wire.Keys) []byte { return wire.Marshal(map[int]any{1: 1, 2: 1, 3: keys, 4: 1}) }
+
 func TestAnAgentRenewsFirstAndLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slow = time.Minute
 		f, keys := userspace.NewCore(userspace.Config{Host: 1, Token: 1, Now: time.Now}), wire.Keys{Link: wire.Key{1}}
-		left := wire.Marshal(memo{Epoch: 1, At: 1, Keys: keys, Session: 1})
+		left := memoWith(keys)
 		if err := errors.Join(f.Apply(&policy.Update{Epoch: 1, To: 1, Reset: true}), f.Remember(left)); err != nil {
 			t.Fatal(err)
 		}

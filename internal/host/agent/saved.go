@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -24,7 +25,7 @@ const (
 
 type savedFile struct {
 	Format int `json:"format"`
-	Saved
+	core.Saved
 }
 
 type knownFile struct {
@@ -42,7 +43,7 @@ type disk struct {
 }
 
 // load reads both files. The agent can do without either.
-func (d *daemon) load() Saved {
+func (d *daemon) load() core.Saved {
 	saved, err := load(d.Dir)
 	if err != nil {
 		d.Log.Warn("starting without the saved state", "err", err)
@@ -55,12 +56,12 @@ func (d *daemon) load() Saved {
 	} else if d.ControllersFile != "" && len(saved.Controllers) > 0 {
 		d.disk.due <- struct{}{}
 	}
-	saved.Peers = latestFirst(endpointsOf(d.disk.known.Peers), endpointsOf(d.Peers), formerKept)
+	saved.Peers = core.LatestFirst(endpointsOf(d.disk.known.Peers), endpointsOf(d.Peers), core.FormerKept)
 	d.known = d.disk.known.after(saved)
 	return saved
 }
 
-func (d *daemon) Save(s Saved) {
+func (d *daemon) Save(s core.Saved) {
 	renamed := !slices.Equal(s.Controllers, d.known.Present)
 	d.known = d.known.after(s)
 	if renamed {
@@ -76,7 +77,7 @@ func (d *daemon) Save(s Saved) {
 	}
 }
 
-func (d *daemon) toSave() (Saved, known) {
+func (d *daemon) toSave() (core.Saved, known) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.core.Saved, d.known
@@ -138,10 +139,10 @@ func (d *daemon) saveAll() (ok bool) {
 }
 
 // load returns nothing, with the reason, if the file cannot be used.
-func load(dir string) (Saved, error) {
+func load(dir string) (core.Saved, error) {
 	b, err := os.ReadFile(filepath.Join(dir, savedName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return Saved{}, nil
+		return core.Saved{}, nil
 	}
 	var f savedFile
 	if err == nil {
@@ -151,12 +152,12 @@ func load(dir string) (Saved, error) {
 		err = fmt.Errorf("it has format %d, and this release reads format %d", f.Format, savedFormat)
 	}
 	if err != nil {
-		return Saved{}, err
+		return core.Saved{}, err
 	}
 	return f.Saved, nil
 }
 
-func save(dir string, s Saved) error {
+func save(dir string, s core.Saved) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 )
 
 func TestASaveThatFailedIsTriedAgain(t *testing.T) {
@@ -21,7 +22,7 @@ func TestASaveThatFailedIsTriedAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		d := &daemon{Config: Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}, core: &Core{CoreConfig: CoreConfig{Saved: Saved{Epochs: []id.Epoch{7}}}}}
+		d := &daemon{Config: Config{Dir: dir, Log: slog.New(slog.DiscardHandler)}, core: &core.Core{Config: core.Config{Saved: core.Saved{Epochs: []id.Epoch{7}}}}}
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		d.transfers, d.disk.due = &stage{ctx: ctx}, make(chan struct{}, 1)
@@ -49,7 +50,7 @@ func TestTheFolderOfTheEpochsIsSyncedAfterTheirFile(t *testing.T) {
 	if _, err := unix.InotifyAddWatch(watch, dir, unix.IN_MOVED_TO|unix.IN_OPEN); err != nil {
 		t.Fatal(err)
 	}
-	if err := save(dir, Saved{Epochs: []id.Epoch{1}}); err != nil {
+	if err := save(dir, core.Saved{Epochs: []id.Epoch{1}}); err != nil {
 		t.Fatal(err)
 	}
 	events := make([]byte, 4096)

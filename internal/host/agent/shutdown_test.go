@@ -20,7 +20,7 @@ func TestAnAgentEndsItsLeaseOnlyIfItsHostStops(t *testing.T) {
 	for _, hostStops := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, keys := userspace.NewCore(userspace.Config{Host: 1, Token: 1, Now: time.Now}), wire.Keys{Link: wire.Key{1}}
-			kept := wire.Marshal(memo{Epoch: 1, At: 1, Keys: keys, Session: 1})
+			kept := memoWith(keys)
 			if err := errors.Join(f.Apply(&policy.Update{Epoch: 1, To: 1, Reset: true}), f.Remember(kept)); err != nil {
 				t.Fatal(err)
 			}

@@ -44,7 +44,7 @@ func (c *signatureClient) sign(ctx context.Context, request signing.Request) (an
 	defer cancel()
 	nth := c.nth.Load()
 	var replica policy.Endpoint
-	c.daemon.do(func(time.Time) { replica = c.daemon.core.nthReplica(int(nth)) })
+	c.daemon.do(func(time.Time) { replica = c.daemon.core.NthReplica(int(nth)) })
 	err := c.daemon.postBy(attempt, c.client, replica, wire.SignPath, request, &answer)
 	if err != nil && ctx.Err() == nil {
 		c.nth.CompareAndSwap(nth, nth+1)

@@ -27,7 +27,7 @@ func (d *daemon) keepTally() {
 	d.transfers.Go(func() { d.Tally.Keep(d.transfers.ctx) })
 	d.reconciler.observe = func(want *vm.Assignment, listed []vm.Status) {
 		d.mu.Lock()
-		leased := d.Now().Before(d.core.leasedUntil)
+		leased := d.core.Leased(d.Now())
 		d.mu.Unlock()
 		d.drained.Store(want != nil && want.Drained)
 		d.Tally.Observe(reconcile.Runs(want, listed, leased))

@@ -70,7 +70,7 @@ func (s *site) sendWithTTL(ttl int) {
 }
 
 func (s *site) hear(barred []policy.Addr) {
-	s.keeper.Follow(reachable.View{Own: s.own, Recorded: barred})
+	s.keeper.Follow(policy.AddressView{Own: s.own, Recorded: barred})
 	s.ok(s.machine.Do(s.shield.Refresh))
 }
 

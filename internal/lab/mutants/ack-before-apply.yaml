@@ -1,7 +1,7 @@
 about: An agent acknowledges an update before the filter holds it.
 sim: No lease without what was confirmed
 edits:
-  - file: internal/host/agent/update.go
+  - file: internal/host/agent/core/update.go
     old: |
       if u.Called {
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestChangesAreConfirmedSoonAfterAZoneIsLost/deaf_of_15
     says: was not confirmed in
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       c.holder.SeemsDeaf(now, len(c.seats))
     new: |

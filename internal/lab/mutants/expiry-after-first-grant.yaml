@@ -4,7 +4,7 @@ tests:
     run: TestAHostComesBackWithNoExpiredRule
     says: delivered
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       if c.newMark {
     new: |

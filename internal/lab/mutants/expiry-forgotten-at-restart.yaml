@@ -4,7 +4,7 @@ tests:
     run: TestARuleExpiresWhileEveryControllerIsDown
     says: delivered
 edits:
-  - file: internal/host/agent/expiry.go
+  - file: internal/host/agent/core/expiry.go
     old: |
       Time policy.Time `cbor:"1,keyasint"`
     new: |

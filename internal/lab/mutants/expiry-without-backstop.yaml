@@ -4,7 +4,7 @@ tests:
     run: TestARuleExpiresWhileEveryControllerIsDown
     says: delivered
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       c.expireRules(now) } if c.memo.Epoch == 0 {
     new: |

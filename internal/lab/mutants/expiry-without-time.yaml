@@ -4,7 +4,7 @@ tests:
     run: TestAHostThatIsToldNoTimePassesNoRuleThatMayHaveEnded
     says: "delivered"
 edits:
-  - file: internal/host/agent/expiry.go
+  - file: internal/host/agent/core/expiry.go
     old: |
       said == wire.NoTime && c.memo.Mark.Time != 0
     new: |

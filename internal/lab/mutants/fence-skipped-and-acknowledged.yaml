@@ -4,7 +4,7 @@ tests:
     run: TestAHostThatWasSparedAFenceDoesNotAcknowledgeIt
     says: which is over at its version
 edits:
-  - file: internal/host/agent/update.go
+  - file: internal/host/agent/core/update.go
     old: |
       c.witness.Skip(p.To)
     new: |

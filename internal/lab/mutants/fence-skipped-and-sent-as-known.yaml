@@ -4,7 +4,7 @@ tests:
     run: TestANewWitnessThatLacksFencesCountsTowardsNoLoss
     says: was written off
 edits:
-  - file: internal/host/agent/update.go
+  - file: internal/host/agent/core/update.go
     old: |
       a.Vouches.Head = c.fencesHead()
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestHostsThatWereSparedFencesAcknowledgeThemOnceSeated
     says: lease to be lost
 edits:
-  - file: internal/host/agent/pull.go
+  - file: internal/host/agent/core/pull.go
     old: |
       c.memo.Seated && !c.witness.Current()
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestManySlowHostsHoldABarrier
     says: No lease without what was confirmed
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       var asked time.Time
     new: |

@@ -1,7 +1,7 @@
 about: A lease counts from the answer, not from the request.
 sim: No lease outlives its session
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       c.holder.Granted(asked)
     new: |

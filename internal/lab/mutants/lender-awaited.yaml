@@ -4,7 +4,7 @@ tests:
     run: TestALenderCanNeitherForgeNorStallALoad
     says: the others' leases
 edits:
-  - file: internal/host/agent/borrow.go
+  - file: internal/host/agent/core/borrow.go
     old: |
       const borrowTime = timing.Renew
     new: |

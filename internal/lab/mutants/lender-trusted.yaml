@@ -4,7 +4,7 @@ tests:
     run: TestALenderCanNeitherForgeNorStallALoad
     says: a snapshot that no replica made
 edits:
-  - file: internal/host/agent/borrow.go
+  - file: internal/host/agent/core/borrow.go
     old: |
       case l.whole() && wire.SumOf(l.answer) == p.wanted[0].Sum:
     new: |

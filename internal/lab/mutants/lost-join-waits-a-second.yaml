@@ -4,7 +4,7 @@ tests:
     run: TestAHostWhoseJoinIsLost
     says: for its lease
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       c.memo.Session == 0 && a.Joining
     new: |

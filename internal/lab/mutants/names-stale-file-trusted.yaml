@@ -4,7 +4,7 @@ tests:
     run: TestAnAgentTrustsItsSavedNamesOnlyIfTheyHaveEveryRename
     says: the next agent gives
 edits:
-  - file: internal/host/agent/names.go
+  - file: internal/host/agent/core/names.go
     old: |
       m.Names = serial
     new: |

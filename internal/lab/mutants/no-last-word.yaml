@@ -4,7 +4,7 @@ tests:
     run: TestUnseatingMostWitnesses
     says: for a change to be confirmed
 edits:
-  - file: internal/host/agent/update.go
+  - file: internal/host/agent/core/update.go
     old: |
       c.witness.Unseat(now, u.To)
     new: |

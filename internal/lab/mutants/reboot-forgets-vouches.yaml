@@ -4,7 +4,7 @@ tests:
     run: TestAVouchOutlastsItsWitnesses/reboot
     says: No lease outlives its session
 edits:
-  - file: internal/host/agent/core.go
+  - file: internal/host/agent/core/core.go
     old: |
       memo{Vouched: now.UnixNano()}
     new: |

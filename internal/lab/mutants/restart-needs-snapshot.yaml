@@ -4,7 +4,7 @@ tests:
     run: TestARestartedAgentResumesWithNoSnapshot
     says: the agent of session
 edits:
-  - file: internal/host/agent/core.go
+  - file: internal/host/agent/core/core.go
     old: |
       c.profileAt = max(m.At, s.Head)
     new: |

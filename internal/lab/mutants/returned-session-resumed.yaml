@@ -4,7 +4,7 @@ tests:
     run: TestALateReturn
     says: No lease outlives its session
 edits:
-  - file: internal/host/agent/shutdown.go
+  - file: internal/host/agent/core/shutdown.go
     old: |
       offered <= m.Returned
     new: |

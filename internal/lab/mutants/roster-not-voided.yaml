@@ -4,7 +4,7 @@ tests:
     run: TestAWitnessDoesNotResumeFromAnOldRoster
     says: No lease outlives its session
 edits:
-  - file: internal/host/agent/roster.go
+  - file: internal/host/agent/core/roster.go
     old: |
       len(entries) == 0 && !reset
     new: |

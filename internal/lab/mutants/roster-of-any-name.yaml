@@ -4,12 +4,12 @@ tests:
     run: TestAWitnessDoesNotResumeFromAnOldRoster
     says: No lease outlives its session
 edits:
-  - file: internal/host/agent/roster.go
+  - file: internal/host/agent/core/roster.go
     old: |
       kept.Name == log.Name &&
     new: |
 
-  - file: internal/host/agent/roster.go
+  - file: internal/host/agent/core/roster.go
     old: |
       log.Changes - kept.Changes
     new: |

@@ -1,7 +1,7 @@
 about: A host applies an update whose shared edits did not arrive whole.
 sim: One firewall
 edits:
-  - file: internal/host/agent/update.go
+  - file: internal/host/agent/core/update.go
     old: |
       edits, ok := wire.OpenShared(u.Shared, shared)
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAGrantWaitsUntilItsShedTenantIsLoadedAgain
     says: has shed tenant
 edits:
-  - file: internal/host/agent/update.go
+  - file: internal/host/agent/core/update.go
     old: |
       forgotSheds := m.Shed && c.profile == nil
     new: |

@@ -4,12 +4,12 @@ tests:
     run: TestASnapshotThatTakesAHostTooLongCostsOnlyItsTenant
     says: a host was fenced
 edits:
-  - file: internal/host/agent/shed.go
+  - file: internal/host/agent/core/shed.go
     old: |
       l.asksPreparing++
     new: |
       l.asksPreparing = 0
-  - file: internal/host/agent/shed.go
+  - file: internal/host/agent/core/shed.go
     old: |
       p.timeLeft(now) < within && now.Sub(p.heard) < timing.Renew
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAShedTenantIsLoadedWhileItsLargeChangesGoOn
     says: the load has not ended
 edits:
-  - file: internal/host/agent/shed.go
+  - file: internal/host/agent/core/shed.go
     old: |
       true, cmp.Or(l.resumesFrom, l.since)
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAShedTenantIsLoadedWhileItsLargeChangesGoOn
     says: the load has missed a change
 edits:
-  - file: internal/host/agent/shed.go
+  - file: internal/host/agent/core/shed.go
     old: |
       = append(old.Ops, policy.After(k.Ops, old.To)...),
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAnOutageJustBeforeAHostMustShedCostsItNoLease
     says: the host is dark for the other tenant
 edits:
-  - file: internal/host/agent/shed.go
+  - file: internal/host/agent/core/shed.go
     old: |
       if now.Before(c.leasedUntil) {
     new: |

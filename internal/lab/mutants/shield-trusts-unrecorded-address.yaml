@@ -4,7 +4,7 @@ tests:
     run: TestANewAddressWaitsForAHostThatIsCutOff
     says: it takes calls while
 edits:
-  - file: internal/host/agent/network.go
+  - file: internal/host/agent/core/network.go
     old: |
       i >= 0 && a.AddressesAt != 0 {
     new: |

@@ -1,10 +1,10 @@
 about: A host starts a VM whose tenant it has only from before the VM was placed there.
 tests:
-  - package: internal/host/agent
+  - package: internal/host/agent/core
     run: TestAVMStartsOnlyOnceItsTenantHasCaughtUpWithItsPlacement
     says: the VM waits
 edits:
-  - file: internal/host/agent/reports.go
+  - file: internal/host/agent/core/reports.go
     old: |
       if spec := &a.Specs[i]; !has(c.held, spec.Tenant) || c.headOf(spec.Tenant) < spec.Placed {
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAWitnessThatShutsDown
     says: vouches after it has given
 edits:
-  - file: internal/host/agent/shutdown.go
+  - file: internal/host/agent/core/shutdown.go
     old: |
       c.witness.Retire()
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestNoWitnessVouchesForADeafHost
     says: vouches for a deaf host
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       Behind: len(c.grants) > 0
     new: |

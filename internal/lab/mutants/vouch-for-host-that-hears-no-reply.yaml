@@ -4,7 +4,7 @@ tests:
     run: TestAnElectionEarnsADeafHostNoVouch
     says: vouches for a deaf host
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       c.holder.MayHear(now, i)
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAVouchOutlastsItsWitnesses/restart
     says: No lease outlives its session
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       m.Vouched = now.Add(timing.Retry).UnixNano()
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAPartitionedHostStaysCurrent
     says: Progress once healed
 edits:
-  - file: internal/host/agent/lease.go
+  - file: internal/host/agent/core/lease.go
     old: |
       if relay {
     new: |

@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/host/agent"
+	agent "github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/sheds"
@@ -188,7 +188,7 @@ func (m *machine) leased() bool { return m.filter != nil && m.filter.LeaseLeft()
 func (m *machine) startAgent() {
 	p := &process{machine: m}
 	m.agent = p
-	cfg := agent.CoreConfig{
+	cfg := agent.Config{
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
 		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(), LongestStride: 32 * m.w.maxUpdate,
 	}
@@ -207,7 +207,7 @@ func (m *machine) startAgent() {
 	}
 	m.later(0, func() {
 		var err error
-		if p.core, err = agent.NewCore(m.clock(), cfg); err == nil {
+		if p.core, err = agent.New(m.clock(), cfg); err == nil {
 			p.handle(func(time.Time) { p.core.SetControllers(controllers) })
 		} else if !p.ended() {
 			m.stopAgent()()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/host/agent"
+	agent "github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 

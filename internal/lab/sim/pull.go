@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/host/agent"
+	agent "github.com/palisade-cloud/palisade/internal/host/agent/core"
 )
 
 // puller is a controller's server of pulls, for one run of its process. It is also that server's pulls.Source.

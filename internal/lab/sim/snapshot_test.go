@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
-	"github.com/palisade-cloud/palisade/internal/host/agent"
+	agent "github.com/palisade-cloud/palisade/internal/host/agent/core"
 )
 
 // Random seeds seldom have a tenant so large that its snapshot is used again after a change.

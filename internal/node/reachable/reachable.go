@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -37,18 +36,6 @@ func Read(path string) (*List, error) {
 	return list, nil
 }
 
-// A View is what a machine has heard from the cluster.
-type View struct {
-	// Recorded are, in order, the addresses that the cluster had as this machine's at the version At. It keeps them closed, whatever
-	// network is opened, until the machine gives them up. That an address is closed for another reason is no use, since that can end unheard.
-	Recorded []policy.Addr
-	At       id.Version
-	// Enforced is a version up to which all hosts enforce every change of the network.
-	Enforced id.Version
-	// Own are the addresses that the machine has, or that linger, in order. Joined are those that its session names, and that every host knows.
-	Own, Joined []policy.Addr
-}
-
 // A Keeper follows a machine's views.
 type Keeper struct {
 	path    string
@@ -56,7 +43,7 @@ type Keeper struct {
 	list    *List
 	unsaved bool
 	// awaited is the oldest view that is not known to be enforced.
-	awaited *View
+	awaited *policy.AddressView
 }
 
 // Open goes on from the last list. A first list admits the addresses that the machine has now, since somebody may be logged in through any of them.
@@ -79,11 +66,11 @@ func Open(path string, own []policy.Addr, log *slog.Logger) *Keeper {
 }
 
 // Follow takes the newest view, and saves the list unless the file has it.
-func (k *Keeper) Follow(v View) {
+func (k *Keeper) Follow(v policy.AddressView) {
 	if k.awaited == nil || v.At < k.awaited.At || v.Enforced == 0 { // A restore forgets addresses, and its versions can fall.
 		k.awaited = &v
 	}
-	var enforced *View
+	var enforced *policy.AddressView
 	if v.At <= v.Enforced {
 		enforced, k.awaited = &v, nil
 	} else if k.awaited.At <= v.Enforced {
@@ -92,7 +79,7 @@ func (k *Keeper) Follow(v View) {
 
 	next := &List{Format: format}
 	for _, a := range v.Own {
-		if k.list.has(a) || slices.Contains(v.Joined, a) || enforced != nil && enforced.records(a) && v.records(a) {
+		if k.list.has(a) || slices.Contains(v.Joined, a) || enforced != nil && records(enforced, a) && records(&v, a) {
 			next.Addresses = append(next.Addresses, a.IP())
 		}
 	}
@@ -116,7 +103,7 @@ func (l *List) has(a policy.Addr) bool {
 	return found
 }
 
-func (v *View) records(a policy.Addr) bool {
+func records(v *policy.AddressView, a policy.Addr) bool {
 	_, found := slices.BinarySearch(v.Recorded, a)
 	return found
 }

@@ -21,7 +21,7 @@ func TestAnAddressOpensOnceEveryHostBarsItAndNeverShuts(t *testing.T) {
 		var enforced, heard id.Version
 		var admitted []policy.Addr
 		follow := func() {
-			keeper.Follow(View{Recorded: records[heard], At: heard, Enforced: enforced, Own: own})
+			keeper.Follow(policy.AddressView{Recorded: records[heard], At: heard, Enforced: enforced, Own: own})
 			list, err := Read(path)
 			if err != nil {
 				t.Fatal(err)
@@ -58,7 +58,7 @@ func TestAnAddressOpensOnceEveryHostBarsItAndNeverShuts(t *testing.T) {
 		if follow(); !slices.Equal(admitted, own) {
 			t.Errorf("seed %d: of %v, only %v ever take calls", seed, own, admitted)
 		}
-		keeper.Follow(View{Own: own}) // A restore forgets all that, and confirms nothing meanwhile.
+		keeper.Follow(policy.AddressView{Own: own}) // A restore forgets all that, and confirms nothing meanwhile.
 		if list, _ := Read(path); len(list.Addresses) != len(own) {
 			t.Errorf("seed %d: after a restore the list is %+v, and the machine has %v", seed, list, own)
 		}

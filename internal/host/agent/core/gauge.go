@@ -1,0 +1,44 @@
+package core
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// gauge times the host's link by the parts of its pulls, which a replica sends in bursts.
+type gauge struct {
+	// slowAt is when the link was last found slow, or zero if it has been quick since.
+	slowAt time.Time
+}
+
+// slowPart is the time for one part on a link that a full update would occupy for longer than any back-off.
+const slowPart = timing.MaxRetry * wire.PartSize / wire.MaxUpdate
+
+// time takes a turn of which some parts have come. Two quick ones are enough, since a host that is taken for slow may have only small pulls.
+// But a shaped link lets a burst through after each pause, so they count only once the link has not been slow for a lease.
+func (g *gauge) time(t *turn) {
+	slow := t.lastAt.Sub(t.firstAt) > slowPart*time.Duration(t.got-1)
+	switch {
+	case slow && t.got > 2:
+		g.slowAt = t.lastAt
+	case !slow && t.got >= 2 && t.lastAt.Sub(g.slowAt) > timing.Lease:
+		g.slowAt = time.Time{}
+	}
+}
+
+func (g *gauge) slow() bool { return !g.slowAt.IsZero() }
+
+// yieldsLink reports that a pull must wait for the answer to a request for the lease, since even its smallest turns may be crowding that out.
+// That of a tenant which is loading also waits for the changes of those that pass traffic.
+func (c *Core) yieldsLink(now time.Time, p *Pull) bool {
+	if c.crowded() && (p.asksFirstFor(true) || len(p.Tenants) == 1 && c.isShed(p.Tenants[0].Tenant)) {
+		return true
+	}
+	waited := now.Sub(c.unansweredSince)
+	return c.pulls.gauge.slow() && timing.Retry < waited && waited < timing.Late
+}
+
+// crowded reports that a tenant which the filter holds is behind on a slow link.
+func (c *Core) crowded() bool { return c.pulls.gauge.slow() && len(c.storedBehind) > 0 }

@@ -1,0 +1,72 @@
+package core
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+type unheard struct{ Env }
+
+func (unheard) Send(policy.Endpoint, []byte) {}
+
+// unanswered returns a dark host whose pulls are never answered, as when a replica's link is full of snapshots.
+func unanswered() *Core {
+	c := &Core{Config: Config{Env: unheard{}, Rand: rand.New(rand.NewPCG(1, 1))}}
+	c.newHolder()
+	c.head, c.pulls.channel = 9, c.sealer.Channel(1, wire.Key{})
+	return c
+}
+
+func TestChangesNeverWaitInOrBehindAPullOfSnapshots(t *testing.T) {
+	for earlier := range wire.MaxPulls {
+		c, now := unanswered(), time.Unix(1, 0)
+		for i := range earlier {
+			c.loading = append(c.loading, loading{tenant: id.Tenant(10 + i)})
+			c.pullTenants(now)
+		}
+		c.loading = append(c.loading, loading{tenant: 99})
+		for tenant := range id.Tenant(largePulls + 1) {
+			c.leaveAt(now, tenant+1, 5)
+		}
+		c.pullTenants(now)
+		if c.pulls.count(func(p *Pull) bool { return p.asksFor(1, false) && !p.asksFor(99, true) }) != 1 {
+			t.Errorf("behind %d snapshots, no pull asks for changes alone", earlier)
+		}
+	}
+}
+
+func TestADarkHostJoinsOnlyOnceItHasWhatItMissed(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	c.leaveAt(now, 1, 5)
+	c.pullTenants(now)
+	late := now.Add(timing.Recovery)
+	if !c.farBehind(now) || !c.farBehind(late) {
+		t.Error("it would join while its pull waits for a turn")
+	}
+	c.reach(now, 1, 6, true, &policy.Update{To: 9})
+	if !c.farBehind(now) || c.farBehind(late) {
+		t.Error("a flooded host must wait, but not for ever")
+	}
+	c.reach(now, 1, 8, false, &policy.Update{To: 9})
+	if c.farBehind(now) {
+		t.Error("it would not join, though it lacks only what came during its pull")
+	}
+}
+
+func TestADarkHostPullsEachLargeTenantOnceBeforeAnyAgain(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	for tenant := range id.Tenant(largePulls + 1) {
+		c.leaveAt(now, tenant+1, 5).drained = tenant < largePulls
+		c.pulls.large = append(c.pulls.large, tenant+1)
+	}
+	c.pullTenants(now)
+	if len(c.pulls.open) != 1 || !c.pulls.open[0].asksFor(largePulls+1, false) {
+		t.Errorf("it has begun %d pulls, and not just one for the tenant that it has yet to get", len(c.pulls.open))
+	}
+}
