@@ -20,6 +20,20 @@ func (s spans) touch(h record.Host, from, to record.Time) bool {
 	return slices.ContainsFunc(s[h], overlaps) || slices.ContainsFunc(s[0], overlaps)
 }
 
+// union covers the same times with spans that are in order and apart.
+func union(all []record.Span) (joined []record.Span) {
+	for _, s := range slices.SortedFunc(slices.Values(all), func(a, b record.Span) int { return cmp.Compare(a.From, b.From) }) {
+		switch last := len(joined) - 1; {
+		case s.From >= s.To:
+		case last >= 0 && s.From <= joined[last].To:
+			joined[last].To = max(joined[last].To, s.To)
+		default:
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
 // hostIndex answers what was being done to a host at a time.
 type hostIndex struct {
 	errors     map[record.Host]time.Duration
@@ -34,9 +48,10 @@ type hostIndex struct {
 	wild spans
 
 	timing  record.Timing
+	faults  map[record.Host][]*record.Fault
 	hazards map[record.Host][]hazard
 	vouches map[record.Host][]record.Time // in order
-	// mass is when many hosts may have been late and shown life. It, strained and outages are in the order of their starts.
+	// mass is when many hosts may have been late and shown life. It, strained and outages are in the order of their starts, and no two of strained overlap.
 	mass, strained  []record.Span
 	outages         []record.Outage
 	slowControllers []record.Fault
@@ -45,8 +60,8 @@ type hostIndex struct {
 func indexHosts(rec *record.Record) *hostIndex {
 	x := &hostIndex{
 		errors: map[record.Host]time.Duration{}, unhealthy: spans{}, disturbed: spans{}, cut: spans{}, wild: spans{},
-		timing: rec.Timing, hazards: map[record.Host][]hazard{}, vouches: map[record.Host][]record.Time{},
-		strained: slices.SortedFunc(slices.Values(rec.Strained), func(a, b record.Span) int { return cmp.Compare(a.From, b.From) }),
+		timing: rec.Timing, faults: map[record.Host][]*record.Fault{}, hazards: map[record.Host][]hazard{}, vouches: map[record.Host][]record.Time{},
+		strained: union(rec.Strained),
 		outages:  slices.SortedFunc(slices.Values(rec.Outages), func(a, b record.Outage) int { return cmp.Compare(a.From, b.From) }),
 	}
 	for _, m := range rec.Machines {
@@ -59,8 +74,13 @@ func indexHosts(rec *record.Record) *hostIndex {
 		x.unhealthy.add(s.Host, s.From, s.To)
 		x.disturbed.add(s.Host, s.From, s.To)
 	}
+	for i, f := range rec.Faults {
+		for _, h := range f.Hosts {
+			x.faults[h] = append(x.faults[h], &rec.Faults[i])
+		}
+	}
 	for _, f := range rec.Faults {
-		x.addFault(f, rec.Faults)
+		x.addFault(f)
 	}
 	for _, s := range rec.Unhealthy {
 		// An outage may keep a host from recovering, or make it unhealthy with no fault of its own.
@@ -101,14 +121,14 @@ func (x *hostIndex) settled(o record.Outage) record.Time {
 }
 
 // givesBack reports whether a fault is a shutdown that no outage, and no other fault of the host, came within a wait of.
-func (x *hostIndex) givesBack(f record.Fault, h record.Host, faults []record.Fault) bool {
+func (x *hostIndex) givesBack(f record.Fault, h record.Host) bool {
 	if f.Kind != record.ShutDown {
 		return false
 	}
 	near := func(from, to record.Time) bool { return from <= x.oneWait(f.From) && f.From <= to }
 	own := 0
-	for _, other := range faults {
-		if near(other.From, x.oneWait(other.To)) && slices.Contains(other.Hosts, h) {
+	for _, other := range x.faults[h] {
+		if near(other.From, x.oneWait(other.To)) {
 			own++
 		}
 	}
@@ -126,14 +146,14 @@ func (x *hostIndex) lastFaultBy(s record.Span) record.Time {
 	return from
 }
 
-func (x *hostIndex) addFault(f record.Fault, all []record.Fault) {
+func (x *hostIndex) addFault(f record.Fault) {
 	if f.Control && f.Delay > 0 {
 		x.slowControllers = append(x.slowControllers, f)
 	}
 	recovered := f.To.Add(x.timing.Lease)
 	for _, h := range f.Hosts {
 		x.disturbed.add(h, f.From, recovered)
-		during := hazard{Span: record.Span{Host: h, From: f.From, To: f.To}, silent: f.Kind.Silences(), returned: x.givesBack(f, h, all)}
+		during := hazard{Span: record.Span{Host: h, From: f.From, To: f.To}, silent: f.Kind.Silences(), returned: x.givesBack(f, h)}
 		if f.Kind == record.Deaf {
 			during.silent, during.noticing = true, deafRenewals
 		}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -103,7 +104,8 @@ func (t *tenant) checkReads() {
 			}
 		}
 	}
-	for o, ops := range histories {
+	inParallel(slices.Collect(maps.Keys(histories)), func(o object) {
+		ops := histories[o]
 		var initial objectState
 		if l := t.groups[o.group]; l != nil {
 			initial.rules, _ = l.at(0)
@@ -112,7 +114,7 @@ func (t *tenant) checkReads() {
 			initial.vm, _ = l.at(0)
 			// The controller chose a place that the client never learned.
 			if slices.ContainsFunc(l.doubts, func(d doubt) bool { return d.edit.Op == record.CreateVM || d.edit.Op == record.MoveVM }) {
-				continue
+				return
 			}
 		}
 		var writes []*record.Change
@@ -130,5 +132,5 @@ func (t *tenant) checkReads() {
 			t.update(func(r *Result) { r.ReadsChecked += reads[o] })
 		case porcupine.Unknown:
 		}
-	}
+	})
 }

@@ -37,6 +37,7 @@ func Run(rec *record.Record) *Result {
 	c.checkFloating()
 	c.splitPackets()
 	c.eachTenant(func(t *tenant) {
+		t.indexSheds()
 		t.checkPackets()
 		t.checkWaits()
 		t.checkExpiries()
@@ -77,8 +78,10 @@ type tenant struct {
 	glances []*record.Glance
 	final   *record.Final
 	flights []flight
-	sheds   []record.Span
 	reuses  []*reuse // of addresses that this tenant gave up
+
+	sheddings []record.Shedding
+	sheds     sheds
 }
 
 func (c *checker) tenant(id record.Tenant) *tenant {
@@ -123,12 +126,17 @@ func (c *checker) splitChanges() {
 
 // eachTenant starts with the busiest tenants, which set the time that the whole takes.
 func (c *checker) eachTenant(work func(*tenant)) {
+	inParallel(slices.SortedFunc(maps.Values(c.tenants), func(a, b *tenant) int {
+		return len(b.flights) + len(b.changes) - len(a.flights) - len(a.changes)
+	}), work)
+}
+
+// inParallel begins the items in order.
+func inParallel[T any](items []T, work func(T)) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, t := range slices.SortedFunc(maps.Values(c.tenants), func(a, b *tenant) int {
-		return len(b.flights) + len(b.changes) - len(a.flights) - len(a.changes)
-	}) {
-		group.Go(func() error { work(t); return nil })
+	for _, item := range items {
+		group.Go(func() error { work(item); return nil })
 	}
 	_ = group.Wait() // no work returns an error
 }

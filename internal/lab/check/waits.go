@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -42,7 +43,8 @@ func (z hazard) precedes(next hazard, by record.Time) bool {
 }
 
 // hazards lists what the faults did to hosts while those held the tenant.
-func (t *tenant) hazards() (all []hazard) {
+func (t *tenant) hazards() tenantHazards {
+	var all []hazard
 	held := map[record.Host][]record.Span{} // by faulty host, or by zero for a place that the client never learned
 	hold := func(h record.Host, from, to record.Time) {
 		if h == 0 || t.hosts.hazards[h] != nil {
@@ -104,15 +106,39 @@ func (c *checker) cameDuringRenewedWait(z hazard, came record.Time) bool {
 	return z.To < came && !z.returned && c.hosts.unhealthy.touch(z.Host, z.From, z.To) && came <= c.afterOutages(z.To, byThen, c.hosts.oneWait)
 }
 
-func linkByHost(all []hazard) []hazard {
+// tenantHazards has the same ones twice.
+type tenantHazards struct {
+	all    []hazard
+	byHost map[record.Host][]hazard
+}
+
+func linkByHost(all []hazard) tenantHazards {
 	byHost := map[record.Host][]hazard{}
 	for _, z := range all {
 		byHost[z.Host] = append(byHost[z.Host], z)
 	}
-	for i := range all {
-		all[i].ofHost = byHost[all[i].Host]
+	link := func(some []hazard) {
+		for i := range some {
+			some[i].ofHost = byHost[some[i].Host]
+		}
 	}
-	return all
+	link(all)
+	for _, some := range byHost {
+		link(some)
+	}
+	return tenantHazards{all, byHost}
+}
+
+// ofNewVMs are those of the hosts on which a change creates VMs.
+func (z tenantHazards) ofNewVMs(c *record.Change) (own []hazard) {
+	for _, e := range c.Edits {
+		if e.Op == record.CreateVM && e.Host == 0 {
+			return z.all
+		} else if e.Op == record.CreateVM {
+			own = append(own, z.byHost[e.Host]...)
+		}
+	}
+	return own
 }
 
 // checkWaits holds each change to Bounded wait.
@@ -120,21 +146,18 @@ func (t *tenant) checkWaits() {
 	if t.rec.Timing.Slack == 0 {
 		return
 	}
-	var hazards []hazard
-	known, revoked := false, record.Time(0) // when the revocations so far had all been confirmed
-	judge := func(c *record.Change, barriers int, opens bool) {
-		if max(c.Answered, c.Confirmed).Sub(c.Sent) <= t.rec.Timing.Slack {
-			return
-		}
-		if !known {
-			hazards, known = t.hazards(), true
-		}
-		began := t.reached(c)
-		if opens {
-			began = t.reloaded(began, max(c.Answered, c.Confirmed))
-		}
-		t.checkWait(c, began, barriers, hazards)
+	type wait struct {
+		change   *record.Change
+		barriers int
+		opens    bool
 	}
+	var long []wait
+	judge := func(c *record.Change, barriers int, opens bool) {
+		if max(c.Answered, c.Confirmed).Sub(c.Sent) > t.rec.Timing.Slack {
+			long = append(long, wait{c, barriers, opens})
+		}
+	}
+	var revoked record.Time // when the revocations so far had all been confirmed
 	for _, s := range t.steps[1:] {
 		if s.shortens || slices.ContainsFunc(s.change.Edits, revokes) {
 			revoked = max(revoked, s.latest)
@@ -157,6 +180,20 @@ func (t *tenant) checkWaits() {
 			judge(c, 0, false)
 		}
 	}
+	if len(long) == 0 {
+		return
+	}
+	// One tenant can have most of a run's changes, and a zone's hosts.
+	hazards := t.hazards()
+	inParallel(slices.Collect(slices.Chunk(long, 256)), func(some []wait) {
+		for _, w := range some {
+			began := t.reached(w.change)
+			if w.opens {
+				began = t.reloaded(began, max(w.change.Answered, w.change.Confirmed))
+			}
+			t.checkWait(w.change, began, w.barriers, hazards)
+		}
+	})
 }
 
 func revokes(e record.Edit) bool {
@@ -169,7 +206,7 @@ func revokes(e record.Edit) bool {
 	return e.Op != record.AddMember && e.Op != record.CreateVM && e.Op != record.Lift
 }
 
-func (t *tenant) checkWait(c *record.Change, began record.Time, barriers int, hazards []hazard) {
+func (t *tenant) checkWait(c *record.Change, began record.Time, barriers int, hazards tenantHazards) {
 	timing, ended := t.rec.Timing, max(c.Answered, c.Confirmed)
 	// Round trips count only where no wait is due. The bound on a wait includes them.
 	margin := timing.Slack + trips*timing.RoundTrip
@@ -177,23 +214,17 @@ func (t *tenant) checkWait(c *record.Change, began record.Time, barriers int, ha
 	short := margin + t.hosts.lag(began, ended)
 
 	// A create then waits for its own host to start the VM and say so, or else to lose its lease and the VM.
-	var own []hazard
-	if slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM }) {
-		own = slices.DeleteFunc(slices.Clone(hazards), func(z hazard) bool {
-			return !slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && (e.Host == z.Host || e.Host == 0) })
-		})
-	}
-	stages := append(slices.Repeat([][]hazard{hazards}, barriers), own)
+	stages := append(slices.Repeat([][]hazard{hazards.all}, barriers), hazards.ofNewVMs(c))
 	limit := func(due record.Time) record.Time {
 		return max(due.Add(timing.Slack), began.Add(short)).Add(t.queued(c, ended))
 	}
-	due := t.due(began, stages, func(fault, due record.Time) bool { return fault <= due.Add(short) })
+	due := t.due(began, ended, stages, func(fault, due record.Time) bool { return fault <= due.Add(short) })
 	if ended <= limit(due) {
 		return
 	}
 	// The stalls before a fault may have carried the change into it.
 	stalled := t.hosts.stalled(began, ended)
-	carried := t.due(began, stages, func(fault, due record.Time) bool {
+	carried := t.due(began, ended, stages, func(fault, due record.Time) bool {
 		after := fault.Sub(due) - short
 		return after <= 0 || after <= stalled && after <= t.hosts.stalled(began, fault)
 	})
@@ -211,11 +242,11 @@ type inTime func(fault, due record.Time) bool
 // byThen is the inTime that allows no margin.
 func byThen(fault, due record.Time) bool { return fault <= due }
 
-// due is when a change must have passed all its stages.
-func (c *checker) due(began record.Time, stages [][]hazard, meets inTime) record.Time {
+// due is when a change must have passed all its stages. Each can only put that off, so it stops at the first time that is enough.
+func (c *checker) due(began, enough record.Time, stages [][]hazard, meets inTime) record.Time {
 	due := began
 	for _, stage := range stages {
-		due = c.cleared(began, due, meets, stage)
+		due = c.cleared(began, due, enough, meets, stage)
 	}
 	return due
 }
@@ -226,11 +257,14 @@ func (c *checker) reached(change *record.Change) record.Time {
 }
 
 // cleared is when a barrier must be clear that began between two times.
-func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []hazard) record.Time {
+func (c *checker) cleared(earliest, latest, enough record.Time, meets inTime, hazards []hazard) record.Time {
 	// An outage keeps the barrier from sound hosts too, which may fail before they have had it.
 	spread := c.afterOutages(latest, meets, func(elected record.Time) record.Time { return elected.Add(catchUp) })
 	due := c.afterBacklogs(latest, meets)
 	for _, z := range hazards {
+		if due >= enough {
+			break
+		}
 		if z.returned || !meets(z.From, spread) {
 			continue
 		}
@@ -349,10 +383,13 @@ func (x *hostIndex) lag(from, to record.Time) (sum time.Duration) {
 
 // stalled is how long, between two times, some machine of the run could not keep time.
 func (x *hostIndex) stalled(from, to record.Time) (sum time.Duration) {
-	for _, s := range x.strained {
-		if start, end := max(from, s.From), min(to, s.To); start < end {
-			sum, from = sum+end.Sub(start), end
+	first := sort.Search(len(x.strained), func(i int) bool { return x.strained[i].To > from })
+	for _, s := range x.strained[first:] {
+		start, end := max(from, s.From), min(to, s.To)
+		if start >= end {
+			break
 		}
+		sum += end.Sub(start)
 	}
 	return sum
 }
