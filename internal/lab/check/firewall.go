@@ -124,6 +124,12 @@ func (w *firewall) firstAllowing(f *flight, from step) step {
 	return best
 }
 
+// closedAt is the first of some steps from which on none allows the packet, as is so of the last.
+// Allowing is not monotonic, but "some step from k on allows it" is.
+func (w *firewall) closedAt(f *flight, first, last step) step {
+	return first + step(sort.Search(int(last-first), func(i int) bool { return w.firstAllowing(f, first+step(i)) == never }))
+}
+
 func (w *firewall) wronglyAllowed(p Promise, f *flight, why string) {
 	w.probes.MustDeny++
 	w.probes.WronglyAllowed++
@@ -132,8 +138,7 @@ func (w *firewall) wronglyAllowed(p Promise, f *flight, why string) {
 
 // explain reports a delivery that no step from oldest on allows.
 func (w *firewall) explain(f *flight, oldest step, forcer *flight) {
-	// Allowing is not monotonic, but "some step from k on allows it" is.
-	closed := step(sort.Search(int(oldest), func(k int) bool { return w.firstAllowing(f, step(k)) == never }))
+	closed := w.closedAt(f, 0, oldest)
 	if closed == 0 {
 		w.wronglyAllowed(OneFirewall, f, "no version requested by then allows a flow that it can belong to")
 		return

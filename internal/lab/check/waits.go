@@ -324,13 +324,14 @@ func (w *firewall) checkPromptness(f *flight, at step) {
 	if timing.Slack == 0 {
 		return
 	}
-	if heard := w.newest(f.start.Add(-timing.Slack)); heard <= at || w.firstAllowing(f, heard) != never {
+	heard := w.newest(f.start.Add(-timing.Slack))
+	if heard <= at || w.firstAllowing(f, heard) != never {
 		return
 	}
 	// It is the first step from which the packet is denied that had to arrive, behind all before it.
-	closed, requested := at, record.Time(0)
-	for ; w.firstAllowing(f, closed) != never; closed++ {
-		requested = max(requested, w.reached(w.steps[closed+1].change))
+	closed, requested := w.closedAt(f, at, heard), record.Time(0)
+	for k := at + 1; k <= closed; k++ {
+		requested = max(requested, w.reached(w.steps[k].change))
 	}
 	requested = max(requested, w.steps[closed].earliest)
 	for _, o := range w.hosts.outages {
