@@ -23,6 +23,14 @@ import (
 
 var errFailed = errors.New("the run failed")
 
+// unfinished is the report of a run that ended before it had measured anything.
+type unfinished struct {
+	Workload string `json:"workload"`
+	Seed     int64  `json:"seed"`
+	Passed   bool   `json:"passed"`
+	Why      string `json:"why"`
+}
+
 type benchFlags struct {
 	bench.Options
 	workload.Override
@@ -51,6 +59,7 @@ func benchCommand() *cobra.Command {
 	flags.Int64Var(&f.seed, "seed", 0, "use this seed in place of the file's")
 	flags.IntVar(&f.Hosts, "hosts", 0, "scale the fleet, with its tenants and VMs, to this many hosts")
 	flags.IntVar(&f.RealHosts, "real-hosts", 0, "make stubs, which hold no policy, of all hosts but this many")
+	flags.IntVar(&f.LiveHosts, "live-hosts", 0, "run only this many hosts; the others are enrolled and keep their VMs, but never start")
 	flags.Float64Var(&f.Rate, "rate", 0, "changes a second in the first phase; the others keep their ratio to it")
 	flags.Float64SliceVar(&f.Sweep, "sweep", nil, "run only the first phase, once at each of these `RATES`, such as 2000,5000")
 	flags.Float64Var(&f.reads, "reads", 0, "reads a second in every phase, in place of the file's")
@@ -111,7 +120,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 		f.Reads = &f.reads
 	}
 	f.Seconds, spec.Fleet.HostCores = f.duration.Seconds(), cmp.Or(f.hostCores, spec.Fleet.HostCores)
-	if min(f.Replicas, f.HostsPerProcess, f.RealHosts, f.hostCores, f.ControllerThreads) < 0 || f.listen != "" && f.Workers < 1 {
+	if min(f.Replicas, f.HostsPerProcess, f.RealHosts, f.LiveHosts, f.hostCores, f.ControllerThreads) < 0 || f.listen != "" && f.Workers < 1 {
 		return errors.New("counts of replicas, hosts, cores and threads cannot be negative, and --workers is at least 1")
 	}
 	if f.Readers < 0 || f.Readers > 0 && f.listen == "" {
@@ -142,7 +151,9 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 
 	f.Progress = cmd.ErrOrStderr()
 	report, rec, err := bench.Run(cmd.Context(), spec, f.Options)
-	if err != nil {
+	if err != nil && !f.brief {
+		return errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(unfinished{Workload: spec.Name, Seed: spec.Seed, Why: err.Error()}))
+	} else if err != nil {
 		return err
 	}
 	report.WriteSummary(f.Progress)
@@ -157,7 +168,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 		}
 	}
 	if !report.Passed {
-		err = errors.Join(err, errFailed)
+		err = errors.Join(err, fmt.Errorf("%w: %s", errFailed, report.Why))
 	}
 	return err
 }
@@ -180,7 +191,7 @@ func checkCommand() *cobra.Command {
 			result := check.Run(rec)
 			bench.WriteJudgement(cmd.ErrOrStderr(), result)
 			if err = json.NewEncoder(cmd.OutOrStdout()).Encode(result); err == nil && !bench.Passes(result) {
-				err = errFailed
+				err = fmt.Errorf("%w: %s", errFailed, bench.WhyFailed(result))
 			}
 			return err
 		},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -82,7 +83,7 @@ func skewedControllerCommand() *cobra.Command {
 }
 
 func hostsCommand() *cobra.Command {
-	var kernel bool
+	var kernel, witnesses bool
 	var f partFlags
 	cmd := &cobra.Command{
 		Use:   "hosts",
@@ -95,13 +96,18 @@ func hostsCommand() *cobra.Command {
 				if err != nil || !address.Is4() || address.IsUnspecified() {
 					return nil, fmt.Errorf("%q is not an IPv4 address of this machine", f.address)
 				}
-				return fleet.NewWorker(dir, address, kernel, log), nil
+				worker := fleet.NewWorker(dir, address, kernel, log)
+				if witnesses {
+					worker.KeepForWitnesses()
+				}
+				return worker, nil
 			})
 		},
 	}
 	f.register(cmd, "the `IP` at which other hosts reach these")
 	cmd.Flags().BoolVar(&kernel, "kernel", false, "run one host on the kernel filter, in the namespace that the bench command has made for it")
-	cobra.CheckErr(cmd.Flags().MarkHidden("kernel"))
+	cmd.Flags().BoolVar(&witnesses, "witnesses", false, "run the hosts that the bench command starts first, to be the witnesses")
+	cobra.CheckErr(errors.Join(cmd.Flags().MarkHidden("kernel"), cmd.Flags().MarkHidden("witnesses")))
 	return cmd
 }
 

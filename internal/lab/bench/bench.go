@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,8 @@ type Options struct {
 	KernelHosts int
 	// RealHosts, unless zero, makes stubs of all hosts but so many, rounded up to whole racks.
 	RealHosts int
+	// LiveHosts, unless zero, leaves idle all hosts but so many, rounded up likewise.
+	LiveHosts int
 	// ControllerThreads is each controller's GOMAXPROCS, or zero for the number that suits the machine.
 	ControllerThreads int
 	// Replicas is how many controllers to add that do not vote.
@@ -76,10 +79,12 @@ type run struct {
 	// replicas holds a client for each controller alone.
 	replicas []*client.Client
 	hosts    []fleet.Identity // by index
-	stub     []bool           // by index
-	stubs    int
-	pools    []record.Prefix
+	kinds    []fleet.HostKind // by index
+	// live counts the hosts that run, and stubs those of them that are stubs.
+	live, stubs int
+	pools       []record.Prefix
 
+	rig    Rig
 	joined time.Duration // how long the hosts took to get their first leases
 	start  record.Time   // of the first phase
 
@@ -94,8 +99,6 @@ type run struct {
 	log     changeLog
 	reads   []record.Read
 	faults  []injected
-	// unawaited are some changes of a cold load, whose VMs are yet to run.
-	unawaited []*client.Change
 	// edited is the last change sent, for reads to aim at.
 	edited *workload.Change
 }
@@ -104,7 +107,7 @@ type run struct {
 // that could not be finished: a broken promise is in the report.
 func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, rec *record.Record, err error) {
 	r := &run{Options: o, spec: spec, began: time.Now(), board: fault.NewBoard(), world: workload.NewWorld(spec)}
-	r.chooseStubs()
+	r.chooseKinds()
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	if r.Dir == "" {
@@ -120,7 +123,7 @@ func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, r
 		}()
 	}
 	report, rec, err = r.measure(ctx)
-	if err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil && !errors.Is(err, context.Cause(ctx)) {
 		err = context.Cause(ctx)
 	}
 	r.fail(nil)
@@ -128,8 +131,9 @@ func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, r
 		return nil, nil, err
 	}
 	r.say("checking %d changes and %d probes", len(rec.Changes), len(rec.Sends))
-	report.judge(check.Run(rec))
-	return report, rec, nil
+	err = r.step(ctx, "check", func(context.Context) error { report.judge(check.Run(rec)); return nil })
+	report.Rig = r.rig
+	return report, rec, err
 }
 
 func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
@@ -137,20 +141,14 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 		return nil, nil, err
 	}
 	loadBegan, watch := time.Now(), fleet.WatchStalls(ctx)
-	steps := []func(context.Context) error{r.startControllers, r.enrolHosts, r.startHosts, r.load, r.awaitVMs}
-	if r.loadsCold() {
-		steps = []func(context.Context) error{r.startControllers, r.enrolHosts, r.load, r.startHosts, r.awaitVMs}
-	}
-	for _, step := range steps {
-		if err := step(ctx); err != nil {
-			return nil, nil, err
-		}
+	if err := r.prepare(ctx); err != nil {
+		return nil, nil, err
 	}
 	report := &Report{
 		Workload: r.spec.Name, Seed: r.spec.Seed, Hosts: r.spec.Fleet.Hosts, Stubs: r.stubs, VMs: r.spec.Tenants.VMs,
-		Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()), JoinS: round(r.joined.Seconds()),
+		Rig: r.rig, Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()), JoinS: round(r.joined.Seconds()),
 	}
-	rec := &record.Record{Pools: r.pools, Changes: r.firstLoad(), Timing: record.Promised(r.spec.Fleet.Hosts)}
+	rec := &record.Record{Pools: r.pools, Changes: r.firstLoad(), Timing: record.Promised(r.live)}
 	rec.Timing.RoundTrip = workload.Seconds((r.spec.Fleet.RTTMs + r.spec.Fleet.ZoneRTTMs) / 1000)
 	for i, k := range r.keepers {
 		if k.InMemory {
@@ -164,7 +162,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := r.phases(ctx, report); err != nil {
+	if err := r.step(ctx, "phases", func(ctx context.Context) error { return r.phases(ctx, report) }); err != nil {
 		return nil, nil, err
 	}
 	r.mu.Lock()
@@ -182,8 +180,13 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 
 	r.say("reading the final state")
 	leases, err := r.collect(ctx, rec)
-	if err = errors.Join(err, r.readFinal(ctx, rec), r.readDigests(ctx, rec)); err != nil {
+	if err != nil {
 		return nil, nil, err
+	}
+	// A cluster that cannot be read back fails the run, but what was measured still stands.
+	readBack := func(ctx context.Context) error { return errors.Join(r.readFinal(ctx, rec), r.readDigests(ctx, rec)) }
+	if err := r.step(ctx, "read-back", readBack); err != nil {
+		report.Why = err.Error()
 	}
 	stalls, err := r.collectStalls(ctx, watch, firstTerm)
 	if err != nil {
@@ -197,6 +200,25 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 		err = r.coldStart(ctx, report)
 	}
 	return report, rec, err
+}
+
+// prepare ends with every VM of the load running.
+func (r *run) prepare(ctx context.Context) error {
+	type step struct {
+		name string
+		work func(context.Context) error
+	}
+	load, join := step{"load", r.load}, step{"join", r.startHosts}
+	middle := []step{join, load}
+	if r.loadsCold() {
+		middle = []step{load, {"warm", r.warmStubs}, join}
+	}
+	for _, s := range slices.Concat([]step{{"start", r.startControllers}, {"enrol", r.enrolHosts}}, middle, []step{{"vms", r.awaitVMs}}) {
+		if err := r.step(ctx, s.name, s.work); err != nil {
+			return err
+		}
+	}
+	return r.describeFleet(ctx)
 }
 
 func (r *run) say(format string, args ...any) {

@@ -24,11 +24,12 @@ func (r *Report) WriteBrief(w io.Writer) {
 	r.StagesMs.write(w)
 	fmt.Fprintf(w, "cores: controllers %.2f (busiest %.2f, %d MB), workers %.1f (busiest %.2f), driver %.2f; %d updates/s\n",
 		r.Controllers.Cores, r.Controllers.BusiestCores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.BusiestCores, r.Driver.Cores, r.UpdatesPerS)
-	switch why := r.Check.Inconclusive(); {
+	r.Rig.write(w)
+	switch {
 	case !r.Check.Held():
-		fmt.Fprintln(w, "BROKEN:", r.Check.Broken)
-	case why != "":
-		fmt.Fprintln(w, "INCONCLUSIVE:", why)
+		fmt.Fprintln(w, "BROKEN:", r.Why)
+	case !r.Passed:
+		fmt.Fprintln(w, "INCONCLUSIVE:", r.Why)
 	default:
 		fmt.Fprintln(w, "Every promise held.")
 	}

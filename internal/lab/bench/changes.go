@@ -33,6 +33,8 @@ type outcome struct {
 	kind          workload.Kind
 	large, probed bool
 	overloaded    bool
+	// repeat says that it stands in for a refused delete, and was no arrival of its own.
+	repeat bool
 }
 
 // never is the time of a change that was not enforced: slower than any other.
@@ -55,6 +57,9 @@ type changeLog struct {
 	// placements are those of the VMs created, and moves what the cluster made of some afterwards.
 	placements []placement
 	moves      []record.Change
+
+	// owed is how many more VMs' deletes than creates have been refused, less those that are being repeated.
+	owed int
 
 	// For showing progress.
 	waiting, refused int
@@ -119,7 +124,22 @@ func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup
 			r.settle(a)
 		}
 	})
+	send := func(a workload.Arrival, o outcome) {
+		o.phase, o.tenant = int32(a.Phase), workload.None
+		if c, request := r.draw(a, &o); c != nil {
+			callers.start(func() {
+				if a := r.makeChange(ctx, answering, c, request, o); ctx.Err() == nil {
+					answers <- a
+				}
+			})
+		}
+	}
+	// Refused deletes are made up for, one beside each later delete. Otherwise the pool would run dry, and creates wait for addresses.
+	var lastDelete workload.Arrival
 	defer flying.Go(func() {
+		for r.owesDeletes() && sleep(answering, 10*time.Millisecond) {
+			send(lastDelete, outcome{due: fleet.Now(), repeat: true})
+		}
 		callers.dismiss()
 		close(answers)
 	})
@@ -128,17 +148,19 @@ func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup
 		if !sleepExactly(ctx, due) {
 			return
 		}
-		o := outcome{due: due, phase: int32(a.Phase), tenant: workload.None}
-		c, request := r.draw(a, &o)
-		if c == nil {
-			continue
-		}
-		callers.start(func() {
-			if a := r.makeChange(ctx, answering, c, request, o); ctx.Err() == nil {
-				answers <- a
+		send(a, outcome{due: due})
+		if a.Deletes() {
+			if lastDelete = a; r.owesDeletes() {
+				send(a, outcome{due: due, repeat: true})
 			}
-		})
+		}
 	}
+}
+
+func (r *run) owesDeletes() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.log.owed > 0
 }
 
 // sleepExactly reports false if ctx ends first. Go's timers are up to a millisecond late, so the kernel does the last of it.
@@ -159,6 +181,10 @@ func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.E
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.log.waiting++
+	if o.repeat {
+		r.log.owed -= r.spec.Phases[a.Phase].VMBatch
+		r.rig.RepeatedDeletes++
+	}
 	c := r.changes.Draw(a)
 	if c == nil {
 		o.state, o.sent = record.Refused, fleet.Now()
@@ -247,6 +273,11 @@ func (r *run) settle(a answer) {
 		r.changes.Commit(c)
 	case record.Refused:
 		r.changes.Abort(c)
+		if c.Kind == workload.VMDelete && o.overloaded {
+			r.log.owed += len(c.Edits)
+		} else if c.Kind == workload.VMCreate {
+			r.log.owed -= len(c.Edits)
+		}
 	default:
 	}
 	if o.probed {

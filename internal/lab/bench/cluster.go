@@ -111,6 +111,16 @@ func (r *run) watchParts(ctx context.Context) {
 	}
 }
 
+// cpusPerHost is so many that no create is refused for want of room.
+func (r *run) cpusPerHost() int {
+	vms, hosts := r.spec.Tenants.VMs+r.spec.JobVMs(), r.spec.Fleet.Hosts
+	if r.live < hosts {
+		vms += r.spec.SpareAddresses
+		hosts = r.live // They get all new VMs, so turnover moves the idle hosts' VMs to them.
+	}
+	return 2*vms/hosts + 64 + workload.MaxEdits/hosts
+}
+
 func (r *run) enrolHosts(ctx context.Context) error {
 	token, err := r.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleHostJoin})
 	if err != nil {
@@ -120,14 +130,13 @@ func (r *run) enrolHosts(ctx context.Context) error {
 	for i := range r.keepers {
 		controllers = append(controllers, r.addresses(i).Hosts)
 	}
-	// No create is to be refused for want of room.
-	cpus := 2*(r.spec.Tenants.VMs+r.spec.JobVMs())/r.spec.Fleet.Hosts + 64 + workload.MaxEdits/r.spec.Fleet.Hosts
+	cpus := r.cpusPerHost()
 	specs := make([]map[record.Host]fleet.HostSpec, len(r.workers))
 	for i := range specs {
 		specs[i] = map[record.Host]fleet.HostSpec{}
 	}
 	for h := range workload.HostIx(r.spec.Fleet.Hosts) {
-		specs[r.workerOf(h)][hostNumber(h)] = fleet.HostSpec{Stub: r.stub[h], HostSpec: node.HostSpec{
+		specs[r.workerOf(h)][hostNumber(h)] = fleet.HostSpec{Kind: r.kinds[h], HostSpec: node.HostSpec{
 			Name: hostName(h), Zone: r.zoneName(r.spec.HostZone(h)), Rack: fmt.Sprint("rack-", r.spec.Rack(h)+1), CPUs: cpus, MemoryMiB: cpus * vmMemoryMiB,
 		}}
 	}
@@ -142,36 +151,6 @@ func (r *run) enrolHosts(ctx context.Context) error {
 	}
 	r.say("%d controllers are up, and %d hosts in %d processes are enrolled", len(r.keepers), len(r.hosts), len(r.workers))
 	return nil
-}
-
-// startHosts starts them all at once, and returns once every one holds a lease.
-func (r *run) startHosts(ctx context.Context) error {
-	defer func(began time.Time) { r.joined = time.Since(began) }(time.Now())
-	first := r.conditions()
-	first.Zones = r.zones()
-	if err := tell(ctx, slices.Concat(r.keepers, r.workers), "Impose", first); err != nil {
-		return err
-	}
-	return r.awaitHosts(ctx, 0)
-}
-
-// awaitHosts returns once every host holds a lease and they run so many VMs.
-func (r *run) awaitHosts(ctx context.Context, vms int) error {
-	var best fleet.Status
-	for advanced := time.Now(); time.Since(advanced) < patience; sleep(ctx, 100*time.Millisecond) {
-		all, err := statuses(ctx, r.workers)
-		var s fleet.Status
-		for _, worker := range all {
-			s.Leased, s.VMs = s.Leased+worker.Leased, s.VMs+worker.VMs
-		}
-		if err != nil || s.Leased == len(r.hosts) && s.VMs >= vms {
-			return err
-		}
-		if s.Leased+s.VMs > best.Leased+best.VMs {
-			best, advanced = s, time.Now()
-		}
-	}
-	return fmt.Errorf("only %d of %d hosts got a lease, and %d of %d VMs run", best.Leased, len(r.hosts), best.VMs, vms)
 }
 
 // checkpoint saves the disks that a fault may roll back to.
@@ -200,16 +179,13 @@ func (r *run) coldStart(ctx context.Context, report *Report) error {
 	if err := errors.Join(tell(ctx, r.keepers, "Impose", off), tell(ctx, r.workers, "Impose", off)); err != nil {
 		return err
 	}
-	vms := 0
-	for _, t := range r.world.Tenants {
-		vms += len(t.VMs)
-	}
+	vms, _ := r.liveVMs()
 	r.say("starting everything from cold")
 	began := time.Now()
 	if err := r.impose(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(r.awaitHosts(ctx, vms), r.awaitControllers(ctx)); err != nil {
+	if err := errors.Join(r.awaitHosts(ctx, r.live, vms), r.awaitControllers(ctx)); err != nil {
 		return fmt.Errorf("cold start: %w", err)
 	}
 	report.ColdStartS = round(time.Since(began).Seconds())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
 
 // share is the part of this machine that one kind of process runs on.
@@ -22,7 +23,9 @@ type share struct {
 
 // layout shares this machine out among the parts of a run.
 type layout struct {
-	workers                    int
+	workers int
+	// witnesses is how many hosts, the first, have one more worker, which is off the others' cores.
+	witnesses                  int
 	hosts, controllers, driver share
 }
 
@@ -46,7 +49,7 @@ func (r *run) layOut(packed, keepers int) (l layout) {
 		reads = max(reads, int(phase.ReadsPerS))
 		apart = apart && int(phase.ChangesPerS) <= changesPerCore*(len(all)-hostCores)
 	}
-	if r.stubs > 0 && len(all) >= 16 && fleet.ControllerCores == 0 {
+	if r.loadsCold() && len(all) >= 16 && fleet.ControllerCores == 0 {
 		hostCores, apart = min(cmp.Or(fleet.HostCores, len(all)*7/16), len(all)-1), true
 	}
 	defer func() { l.controllers.procs = cmp.Or(r.ControllerThreads, l.controllers.procs) }()
@@ -57,6 +60,10 @@ func (r *run) layOut(packed, keepers int) (l layout) {
 		l.workers = hostCores
 	default:
 		l.workers = min(max(2, len(all)/2), (packed+9)/10)
+	}
+	// A real witness is not short of CPU just because other hosts are. The first hosts are as well spread as a panel can be.
+	if packed > crowded*l.workers && r.KernelHosts == 0 && fleet.Racks >= workload.PanelSeats && r.liveHosts()[workload.PanelSeats-1] < workload.PanelSeats {
+		l.witnesses = workload.PanelSeats
 	}
 	// If each process took every core for its own, their idle threads would spin against each other's busy ones.
 	if apart {

@@ -31,9 +31,14 @@ type placement struct {
 func (r *run) create(ctx, answering context.Context, t workload.TenantIx, request []client.Edit, o *outcome) (reply *client.Change, made []createdVM, err error) {
 	// Only a create that has to wait can be moved, and its first host is known only meanwhile.
 	var first []createdVM
+	var look *time.Timer
+	looked := make(chan struct{})
 	slow := client.OnProgress(func(c *client.Change) {
-		if first == nil {
-			first = r.locate(ctx, t, c.Results)
+		if results := c.Results; look == nil {
+			look = time.AfterFunc(r.beforeAnyMove(), func() {
+				defer close(looked)
+				first = r.locate(ctx, t, results)
+			})
 		}
 	})
 	for {
@@ -44,6 +49,9 @@ func (r *run) create(ctx, answering context.Context, t workload.TenantIx, reques
 		}
 	}
 	o.answered = fleet.Now()
+	if look != nil && !look.Stop() {
+		<-looked
+	}
 	if reply != nil {
 		made = r.locate(ctx, t, reply.Results)
 		for i := range first {
@@ -53,11 +61,29 @@ func (r *run) create(ctx, answering context.Context, t workload.TenantIx, reques
 	return reply, made, err
 }
 
+// beforeAnyMove is how long a new VM is taken to stay where it was placed. With no fault, its host must first lose its lease.
+func (r *run) beforeAnyMove() time.Duration {
+	if len(r.spec.Faults) > 0 {
+		return 0
+	}
+	return time.Second
+}
+
+// readVM reads as the operator, and outlasts any overload.
+func (r *run) readVM(ctx context.Context, t workload.TenantIx, id client.VMID) (*client.VM, error) {
+	for {
+		vm, err := r.names.asOperator[t].VM(ctx, id)
+		if client.CodeOf(err) != client.CodeOverloaded || !sleep(ctx, time.Second+rand.N(time.Second)) {
+			return vm, err
+		}
+	}
+}
+
 // locate reads new VMs. If it cannot, the record would be no use, and the run ends.
 func (r *run) locate(ctx context.Context, t workload.TenantIx, results []client.EditResult) []createdVM {
 	made := make([]createdVM, len(results))
 	err := forEach(ctx, len(made), 16, func(ctx context.Context, i int) error {
-		vm, err := r.names.asOperator[t].VM(ctx, results[i].VM)
+		vm, err := r.readVM(ctx, t, results[i].VM)
 		if err != nil {
 			return fmt.Errorf("read %s, whose creation was acknowledged: %w", results[i].VM, err)
 		}

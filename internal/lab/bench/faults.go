@@ -205,9 +205,9 @@ func shuffled[T any](rng *rand.Rand, s []T) []T {
 func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) error {
 	now := r.board.Now()
 	faulty := func(h workload.HostIx) bool { _, ok := now.Hosts[hostNumber(h)]; return ok }
-	var hosts, panel []workload.HostIx
-	for h := range workload.HostIx(len(r.hosts)) {
-		hosts = append(hosts, h)
+	var panel []workload.HostIx
+	hosts := r.liveHosts()
+	for _, h := range hosts {
 		if slices.Contains(view.Witnesses, hostName(h)) {
 			panel = append(panel, h)
 		}
@@ -216,7 +216,7 @@ func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) erro
 	case f.SameAs != nil:
 		f.hosts, f.controllers = r.faults[*f.SameAs].hosts, r.faults[*f.SameAs].controllers
 	case f.Target == workload.Hosts:
-		f.hosts = firstOf(f.Count, r.drawOrder(rng, len(hosts)), faulty)
+		f.hosts = firstOf(f.Count, r.drawOrder(rng, len(r.hosts)), faulty)
 	case f.Target == workload.Witnesses:
 		if len(panel) < f.Count {
 			return fmt.Errorf("count: %d, but the controllers name %d witnesses", f.Count, len(panel))
@@ -255,10 +255,10 @@ func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) erro
 	return nil
 }
 
-// firstOf returns the first n, with those to avoid moved to the end.
+// firstOf returns the first n, or all if they are fewer, with those to avoid moved to the end.
 func firstOf[T any](n int, from []T, avoid func(T) bool) []T {
 	wanted := slices.DeleteFunc(slices.Clone(from), avoid)
-	return append(wanted, slices.DeleteFunc(slices.Clone(from), func(v T) bool { return !avoid(v) })...)[:n]
+	return append(wanted, slices.DeleteFunc(slices.Clone(from), func(v T) bool { return !avoid(v) })...)[:min(n, len(from))]
 }
 
 func (f *injected) describeTargets() string {

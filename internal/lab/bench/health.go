@@ -28,7 +28,7 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 		quorum := quorumAfter(f.undone, r.faults, r.spec.Fleet.Controllers)
 		for _, h := range f.hosts {
 			entry.Hosts = append(entry.Hosts, hostNumber(h))
-			if f.sickens(len(r.hosts)) {
+			if f.sickens(r.live) {
 				rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: hostNumber(h), From: f.beginning, To: healthyAgain(f.undone, quorum.Add(convalescence), leases[h])})
 			}
 		}
@@ -47,7 +47,7 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 
 // outagesOf tells for how long a fault took the leader, the quorum, every host's way to them, or the witnesses' majority.
 func (r *run) outagesOf(f *injected) (outages []record.Outage) {
-	if f.Kind == workload.Outside || f.Kind == workload.Partition && len(f.hosts) == len(r.hosts) {
+	if f.Kind == workload.Outside || f.Kind == workload.Partition && len(f.hosts) == r.live {
 		return []record.Outage{{From: f.beginning, To: f.undone}}
 	}
 	if f.Target.HasHosts() && f.witnesses > 0 && 2*f.witnesses >= f.seats {
@@ -146,11 +146,12 @@ func appendLapses(to []record.Span, leases []fleet.Lease, end record.Time) []rec
 // held a lease that a replica gave since. Such a lease comes only once the host
 // is up to date. It is never if some host did not get one.
 func (r *run) recovery(f *injected, leases [][]fleet.Lease) (longest time.Duration) {
-	for i, ofHost := range leases {
-		h := workload.HostIx(i)
-		if !f.Target.HasControllers() && !slices.Contains(f.hosts, h) {
-			continue
-		}
+	touched := f.hosts
+	if f.Target.HasControllers() {
+		touched = r.liveHosts()
+	}
+	for _, h := range touched {
+		ofHost := leases[h]
 		at := record.Forever
 		if n := slices.IndexFunc(ofHost, func(l fleet.Lease) bool { return l.FromReplica && l.Asked >= f.undoing }); n >= 0 {
 			at = ofHost[n].At

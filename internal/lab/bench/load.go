@@ -20,7 +20,7 @@ func (r *run) tenantsAtOnce() int {
 
 // loadsCold tells whether the tenants are made before any agent starts. Each host then takes its policy once,
 // and no change waits for a round. That is several times quicker, which is what a run on stubs is for.
-func (r *run) loadsCold() bool { return r.stubs > 0 }
+func (r *run) loadsCold() bool { return r.stubs > 0 || r.live < r.spec.Fleet.Hosts }
 
 // load makes the world in the cluster.
 func (r *run) load(ctx context.Context) error {
@@ -50,20 +50,6 @@ func (r *run) load(ctx context.Context) error {
 	}
 	r.say("the tenants are loaded")
 	return tell(ctx, r.readers, "Prepare", Preparation{*r.clientSpec(), r.names.access, r.names.groups})
-}
-
-// awaitVMs returns once every VM of the load runs, and the controllers have heard so.
-func (r *run) awaitVMs(ctx context.Context) error {
-	if err := r.awaitHosts(ctx, len(r.world.VMs)); err != nil {
-		return err
-	}
-	// A host reports all its VMs together, so the largest changes stand for the rest.
-	return forEach(ctx, len(r.unawaited), 16, func(ctx context.Context, i int) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		_, err := r.operator.Wait(ctx, r.unawaited[i])
-		return err
-	})
 }
 
 // addPools adds exactly as many addresses as the workload has: one pool for
@@ -165,11 +151,6 @@ func (r *run) loadEdits(ctx context.Context, api *client.TenantClient, edits []w
 	}
 	if err != nil {
 		return err
-	}
-	if r.loadsCold() && len(edits) == workload.MaxEdits {
-		r.mu.Lock()
-		r.unawaited = append(r.unawaited, &client.Change{Tenant: change.Tenant, Epoch: change.Epoch, Version: change.Version})
-		r.mu.Unlock()
 	}
 	for i, e := range edits {
 		if e.Kind == workload.VMCreate {

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
@@ -222,8 +220,11 @@ func (n *names) readRule(r client.Rule) (record.Rule, error) {
 	return rule, err
 }
 
-// numberOf returns the record's number for a tenant of the cluster.
-func (n *names) numberOf(t id.Tenant) record.Tenant {
-	wanted := client.TenantID(t.String())
-	return tenantNumber(workload.TenantIx(slices.IndexFunc(n.access, func(a TenantAccess) bool { return a.ID == wanted })))
+// tenantNumbers gives the record's number for each tenant of the cluster.
+func (n *names) tenantNumbers() map[client.TenantID]record.Tenant {
+	numbers := make(map[client.TenantID]record.Tenant, len(n.access))
+	for t, a := range n.access {
+		numbers[a.ID] = tenantNumber(workload.TenantIx(t))
+	}
+	return numbers
 }

@@ -81,8 +81,8 @@ func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
 	if err := r.readExpiries(ctx, rec); err != nil {
 		return err
 	}
-	rec.Final = make([]record.Final, len(r.world.Tenants))
-	return forEach(ctx, len(rec.Final), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
+	final := make([]record.Final, len(r.world.Tenants))
+	err := forEach(ctx, len(final), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		facts, err := r.names.readTenant(ctx, r.names.asOperator[t])
@@ -92,9 +92,13 @@ func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
 		if err != nil {
 			return fmt.Errorf("read back tenant %d: %w", t+1, err)
 		}
-		rec.Final[t] = record.Final{Tenant: tenantNumber(workload.TenantIx(t)), Facts: facts}
+		final[t] = record.Final{Tenant: tenantNumber(workload.TenantIx(t)), Facts: facts}
 		return nil
 	})
+	if err == nil {
+		rec.Final = final
+	}
+	return err
 }
 
 func (n *names) readTenant(ctx context.Context, api *client.TenantClient) (facts []record.Edit, err error) {
@@ -148,7 +152,7 @@ func (r *run) readDigests(ctx context.Context, rec *record.Record) error {
 
 // collect fetches what the hosts saw, onto the driver's clock. It returns each host's leases.
 func (r *run) collect(ctx context.Context, rec *record.Record) ([][]fleet.Lease, error) {
-	leases := make([][]fleet.Lease, len(r.hosts))
+	leases, tenants := make([][]fleet.Lease, len(r.hosts)), r.names.tenantNumbers()
 	var mu sync.Mutex
 	return leases, forEach(ctx, len(r.workers), 32, func(ctx context.Context, w int) error {
 		var clock conversion
@@ -181,7 +185,7 @@ func (r *run) collect(ctx context.Context, rec *record.Record) ([][]fleet.Lease,
 			}
 			for i := range e.Sheddings {
 				s := &e.Sheddings[i]
-				s.At, s.Tenant = clock.local(s.At), r.names.numberOf(id.Tenant(s.Tenant))
+				s.At, s.Tenant = clock.local(s.At), tenants[client.TenantID(id.Tenant(s.Tenant).String())]
 			}
 			for _, l := range e.Leases {
 				l.Asked, l.At, l.Until = clock.local(l.Asked), clock.local(l.At), clock.local(l.Until)

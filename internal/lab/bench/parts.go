@@ -17,7 +17,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
-	"github.com/palisade-cloud/palisade/internal/lab/workload"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 
@@ -26,23 +25,13 @@ type parts struct {
 	keepers, workers, readers []*fleet.Remote
 	// kernel is how many of the workers, the first, have one host each.
 	kernel int
+	// dealt has each host's worker.
+	dealt []int
 	// spawned are those that this process started.
 	spawned []*local.Process
 	layout  layout
 	// clocks has an entry for each worker, unless all share this machine's clock. readerClocks has one for each reader.
 	clocks, readerClocks []*remoteClock
-}
-
-// workerOf keeps a rack on one worker, if there are racks enough: its hosts are nearer to each other than to any others.
-func (r *run) workerOf(h workload.HostIx) int {
-	place, packed := int(h), len(r.workers)-r.kernel
-	if place < r.kernel {
-		return place
-	}
-	if r.spec.Fleet.Racks >= packed {
-		place = r.spec.Rack(h)
-	}
-	return r.kernel + place%packed
 }
 
 // gather waits for all parts to call, having started them unless someone else does.
@@ -51,15 +40,16 @@ func (r *run) gather(ctx context.Context) (err error) {
 	if listener != nil {
 		r.say("waiting at %s for %d controllers, %d workers and %d readers", listener.Addr(), keepers, workers, r.Readers)
 	} else {
-		r.layout = r.layOut(r.spec.Fleet.Hosts-r.KernelHosts, keepers)
+		r.layout = r.layOut(r.live-r.KernelHosts, keepers)
 		if listener, err = r.spawn(keepers); err != nil {
 			return err
 		}
-		workers = r.layout.workers + r.KernelHosts
+		workers = r.layout.workers + r.KernelHosts + min(r.layout.witnesses, 1)
 		go r.watchSpawned(ctx)
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var last []*fleet.Remote
 	for range keepers + workers + r.Readers {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -76,11 +66,13 @@ func (r *run) gather(ctx context.Context) (err error) {
 			r.readers, r.readerClocks = append(r.readers, part), append(r.readerClocks, followClock(ctx, part))
 		case part.Kernel:
 			r.workers, r.kernel = slices.Insert(r.workers, 0, part), r.kernel+1
+		case part.Witnesses:
+			last = append(last, part)
 		default:
 			r.workers = append(r.workers, part)
 		}
 	}
-	if len(r.keepers) != keepers || len(r.workers) != workers {
+	if r.workers = append(r.workers, last...); len(r.keepers) != keepers || len(r.workers) != workers {
 		return fmt.Errorf("%d controllers and %d workers called, but the run needs %d and %d", len(r.keepers), len(r.workers), keepers, workers)
 	}
 	slices.SortFunc(r.keepers, func(a, b *fleet.Remote) int { return cmp.Compare(a.Controller, b.Controller) })
@@ -92,6 +84,7 @@ func (r *run) gather(ctx context.Context) (err error) {
 			r.clocks = append(r.clocks, followClock(ctx, w))
 		}
 	}
+	r.dealHosts()
 	return nil
 }
 
@@ -141,6 +134,10 @@ func (r *run) spawn(keepers int) (net.Listener, error) {
 		address := netip.AddrPortFrom(r.Address, uint16(node.APIPort+10*i))
 		p := describe(fmt.Sprint("controller-", i+1), "controller", "--address", address.String(), "--palisade", r.Palisade)
 		err = start(r.layout.controllers.confine(p))
+	}
+	if r.layout.witnesses > 0 && err == nil {
+		p := describe("witnesses", "hosts", "--address", r.Address.String(), "--witnesses")
+		err = start(share{r.layout.controllers.cores, 1}.confine(p))
 	}
 	address := r.Address
 	for i := 0; i < r.layout.workers && err == nil; i++ {

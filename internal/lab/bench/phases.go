@@ -97,6 +97,7 @@ func (r *run) followUsage(ctx context.Context, first usages, report *Report) err
 		report.Phases[i].Use, last = useBetween(last, now), now
 	}
 	report.setUsage(first, last)
+	r.rig.WorkerCollections = sumOf(last.workers).Collections - sumOf(first.workers).Collections
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/check"
@@ -22,6 +23,7 @@ type Report struct {
 	Stubs  int    `json:"stubs"`
 	VMs    int    `json:"vms"`
 	Filter string `json:"filter"`
+	Rig    Rig    `json:"rig"`
 	// LoadS is the time until every VM ran.
 	LoadS float64 `json:"load_s"`
 	// JoinS is the part of it from the start of all agents at once until each host held a lease.
@@ -60,6 +62,8 @@ type Report struct {
 	Check *check.Result `json:"check"`
 	// Passed means that every promise held, in a run that could have shown otherwise.
 	Passed bool `json:"passed"`
+	// Why says what kept it from passing.
+	Why string `json:"why,omitempty"`
 }
 
 // Load is what became of the changes that were due in some stretch of time.
@@ -200,7 +204,7 @@ func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
 	var all, accepted, refused []*outcome
 	for i := range outcomes {
 		o := &outcomes[i]
-		if !keep(o) {
+		if o.repeat || !keep(o) {
 			continue
 		}
 		lag, all = append(lag, o.sent.Sub(o.due)), append(all, o)
@@ -324,11 +328,13 @@ func (r *Report) setUsage(before, after usages) {
 		memory += s.MaxRSS
 		r.TunnelOverflows += s.Overflows
 	}
-	r.PerHost = PerHost{round(1000 * r.Workers.Cores / float64(r.Hosts)), round(float64(memory) / (1 << 20) / float64(r.Hosts))}
+	live := float64(r.Hosts - r.Rig.IdleHosts)
+	r.PerHost = PerHost{round(1000 * r.Workers.Cores / live), round(float64(memory) / (1 << 20) / live)}
 }
 
 func (r *Report) judge(result *check.Result) {
-	r.Check, r.Passed = result, Passes(result)
+	r.Why = strings.Trim(r.Why+"; "+WhyFailed(result), "; ")
+	r.Check, r.Passed = result, r.Why == ""
 	r.Probes, r.Changes.Lost = result.Probes, result.LostChanges
 	r.AddressesReusedAcrossTenants, r.HealthyLeasesLost = result.AddressesReusedAcrossTenants, result.HealthyLeasesLost
 	r.Expired = result.Expired

@@ -74,8 +74,8 @@ func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch, firstTer
 // sortStalls takes what the workers, the keepers and the driver have seen, in that order.
 func (r *run) sortStalls(all []fleet.Watched) (s stalls) {
 	hosts := make([]int, len(r.workers))
-	for h := range r.spec.Fleet.Hosts {
-		hosts[r.workerOf(workload.HostIx(h))]++
+	for _, h := range r.liveHosts() {
+		hosts[r.workerOf(h)]++
 	}
 	for i, n := range hosts {
 		if n > crowded*all[i].SharedThreads {
@@ -107,8 +107,12 @@ func (r *run) recordStalls(rec *record.Record, s stalls, leases [][]fleet.Lease)
 			rec.Outages = append(rec.Outages, record.Outage{From: stall.From, To: stall.To})
 		}
 	}
+	unhealthy := map[record.Host][]record.Span{}
+	for _, u := range rec.Unhealthy {
+		unhealthy[u.Host] = append(unhealthy[u.Host], u)
+	}
 	for _, lapse := range rec.Lapses {
-		if slices.ContainsFunc(rec.Unhealthy, func(u record.Span) bool { return u.Host == lapse.Host && u.From <= lapse.From && lapse.From <= u.To }) {
+		if slices.ContainsFunc(unhealthy[lapse.Host], func(u record.Span) bool { return u.From <= lapse.From && lapse.From <= u.To }) {
 			continue
 		}
 		h := workload.HostIx(lapse.Host - 1)
@@ -121,7 +125,8 @@ func (r *run) recordStalls(rec *record.Record, s stalls, leases [][]fleet.Lease)
 		from, to := during[0].From, during[len(during)-1].To
 		rec.Faults = append(rec.Faults, record.Fault{Kind: record.Stall, From: from, To: to, Hosts: []record.Host{lapse.Host}})
 		back := healthyAgain(max(to, lapse.From), quorumAfter(to, r.faults, r.spec.Fleet.Controllers).Add(convalescence), leases[h])
-		rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: lapse.Host, From: from, To: back})
+		span := record.Span{Host: lapse.Host, From: from, To: back}
+		rec.Unhealthy, unhealthy[span.Host] = append(rec.Unhealthy, span), append(unhealthy[span.Host], span)
 	}
 }
 

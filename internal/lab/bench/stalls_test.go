@@ -70,7 +70,7 @@ func TestOnlyItsOwnAgentsLongAbsenceExplainsALostLease(t *testing.T) {
 		"one that began after":            {own: []record.Span{{From: 10 * second, To: 15 * second}}},
 		"those of all but its own worker": {others: every(5*second, 5*second)},
 	} {
-		r := &run{spec: &workload.Spec{}, parts: parts{workers: make([]*fleet.Remote, 2)}, faults: c.faults}
+		r := &run{spec: &workload.Spec{}, parts: parts{dealt: []int{0, 1}}, faults: c.faults}
 		rec := &record.Record{Timing: record.Promised(2), Lapses: []record.Span{{Host: 1, From: 10 * second, To: 13 * second}}}
 		r.recordStalls(rec, stalls{[][]record.Span{c.own, c.others}, nil, c.others, true, nil}, make([][]fleet.Lease, 2))
 		if (len(rec.Faults) == 1) != c.explained || len(rec.Unhealthy) != len(rec.Faults) {

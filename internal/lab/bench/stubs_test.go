@@ -28,6 +28,9 @@ func regionOnStubsLosesAZone(t *testing.T) {
 	if targets := report.Faults[0].Targets; report.Stubs != 24 || !strings.HasPrefix(targets, "16 hosts, controller-") {
 		t.Errorf("there were %d stubs, and the fault hit %s", report.Stubs, targets)
 	}
+	if report.Rig.WarmStubs != report.Stubs {
+		t.Errorf("only %d stubs were spared their snapshots", report.Rig.WarmStubs)
+	}
 	for _, send := range rec.Sends {
 		if spec.Rack(workload.HostIx(send.Host-1)) >= spec.Fleet.Racks/2 {
 			t.Fatalf("host %d is a stub, but sent a probe", send.Host)
@@ -42,5 +45,26 @@ func regionOnStubsLosesAZone(t *testing.T) {
 	// No zone holds a majority, so each commit takes a round trip between two.
 	if stages := report.Phases[0].StagesMs; stages == nil || float64(stages.All["commit"]) < spec.Fleet.ZoneRTTMs || stages.All["second_barrier"] == 0 {
 		missed(t, report, "the first phase's stages: %+v", stages)
+	}
+}
+
+func TestOnlyTheLiveHostsRun(t *testing.T) {
+	inParallel(t)
+	conclusive.Run(t, onlyTheLiveHostsRun)
+}
+
+func onlyTheLiveHostsRun(t *testing.T) {
+	spec := load(t, "region.json")
+	if err := (workload.Override{Hosts: 48, Rate: 40, Seconds: 3}).Apply(spec); err != nil {
+		t.Fatal(err)
+	}
+	spec.Fleet.Racks, spec.Fleet.Controllers = 12, 3
+	spec.Faults = []workload.Fault{{AtS: 1, ForS: 0.1, Kind: workload.Pause, Target: workload.Hosts, Count: 48}}
+	o := options(t)
+	o.RealHosts, o.LiveHosts, o.HostsPerProcess = 16, 32, 32
+	report, rec := mustPass(t, spec, o)
+	mustEnforceAll(t, report)
+	if rig := report.Rig; rig.IdleHosts != 16 || report.Stubs != 16 || rig.WitnessesApart != 5 || len(rec.Faults[0].Hosts) != 32 {
+		t.Errorf("%d stubs, a fault of %s, and %+v", report.Stubs, report.Faults[0].Targets, rig)
 	}
 }

@@ -15,8 +15,9 @@ import (
 func (r *Report) WriteSummary(w io.Writer) {
 	fmt.Fprintf(w, "\n%s, seed %d: %d hosts and %d VMs on the %s filter, loaded in %.1f s\n", r.Workload, r.Seed, r.Hosts, r.VMs, r.Filter, r.LoadS)
 	if r.Stubs > 0 {
-		fmt.Fprintf(w, "%d of the hosts were stubs, and probes ran between the other %d\n", r.Stubs, r.Hosts-r.Stubs)
+		fmt.Fprintf(w, "%d of the hosts were stubs, and probes ran between the other %d\n", r.Stubs, r.Hosts-r.Stubs-r.Rig.IdleHosts)
 	}
+	r.Rig.write(w)
 	if r.ColdStartS > 0 {
 		fmt.Fprintf(w, "cold start: %.1f s\n", r.ColdStartS)
 	}

@@ -28,8 +28,8 @@ func (r *run) zones() *fault.Zones {
 		RTT:    workload.Seconds(r.spec.Fleet.ZoneRTTMs / 1000),
 		OfHost: map[record.Host]fault.Zone{}, OfSocket: map[netip.AddrPort]fault.Zone{}, OfController: map[int]fault.Zone{},
 	}
-	for i, host := range r.hosts {
-		h := workload.HostIx(i)
+	for _, h := range r.liveHosts() {
+		host := r.hosts[h]
 		zone := fault.Zone(1 + r.spec.HostZone(h))
 		z.OfHost[hostNumber(h)], z.OfSocket[host.Tunnel], z.OfSocket[host.Witness] = zone, zone, zone
 	}
@@ -52,7 +52,7 @@ func (r *run) drawZones(rng *rand.Rand, f *injected, leader int) (hosts []worklo
 		zones = slices.Insert(zones, 0, leaders)
 	}
 	zones = zones[:f.Count]
-	for h := range workload.HostIx(len(r.hosts)) {
+	for _, h := range r.liveHosts() {
 		if slices.Contains(zones, r.spec.HostZone(h)) {
 			hosts = append(hosts, h)
 		}

@@ -129,6 +129,9 @@ func (a *agentLife) Apply(u *policy.Update) error {
 		return err
 	}
 	a.host.worker.updates.Add(1)
+	if u.Reset && a.host.isStub() {
+		a.host.worker.stubResets.Add(1)
+	}
 	if err := a.filter.Apply(u); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 // Protocol is the version of the calls between a driver and its parts.
-const Protocol = 5
+const Protocol = 6
 
 // Now reads the monotonic clock that all processes of a machine share.
 func Now() record.Time {
@@ -46,6 +46,8 @@ type Description struct {
 	Address string
 	// Kernel says that a worker has a network namespace to itself, and runs one host on the kernel filter.
 	Kernel bool
+	// Witnesses says that a worker is kept for the hosts that are to be witnesses.
+	Witnesses bool
 	// Reader says that the part is neither a keeper nor a worker, and makes reads.
 	Reader bool
 }

@@ -48,7 +48,8 @@ type Worker struct {
 	// posting keeps a fault from beginning while a rackSwitch is inside the host's agent.
 	posting sync.RWMutex
 	journal journal
-	updates atomic.Int64
+	// updates counts those of all hosts, and stubResets those that replaced all that a stub held.
+	updates, stubResets atomic.Int64
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -76,6 +77,9 @@ func NewWorker(dir string, address netip.Addr, kernel bool, log *slog.Logger) *W
 	return w
 }
 
+// KeepForWitnesses has the worker say that it is meant for those.
+func (w *Worker) KeepForWitnesses() { w.description.Witnesses = true }
+
 // Enrolment tells a worker which hosts to make.
 type Enrolment struct {
 	Invitation access.Access
@@ -87,9 +91,20 @@ type Enrolment struct {
 // HostSpec describes one host of an Enrolment.
 type HostSpec struct {
 	node.HostSpec
-	// Stub gives it a filter that holds no policy and carries no packet.
-	Stub bool
+	Kind HostKind
 }
+
+// HostKind says how much of a host there is.
+type HostKind uint8
+
+// The kinds of host.
+const (
+	Real HostKind = iota
+	// Stub has a filter that holds no policy and carries no packet.
+	Stub
+	// Idle is enrolled, and never runs.
+	Idle
+)
 
 // Identity is what the cluster and the network know a host by.
 type Identity struct {
@@ -110,14 +125,14 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 	if len(e.Hosts) > 1 {
 		hugepages.Use(4 << 30) // one host's tables fit in the TLB, and those of hundreds do not
 	}
-	go limitMemory(w.ctx, e.Hosts)
+	go paceCollections(w.ctx, e.Hosts)
 	var made sync.Mutex
 	group, ctx := errgroup.WithContext(w.ctx)
 	group.SetLimit(enrolmentsAtOnce)
 	switches := map[string]*rackSwitch{}
 	for number, spec := range e.Hosts {
 		var rack *rackSwitch
-		if spec.Stub {
+		if spec.Kind == Stub {
 			if switches[spec.Rack] == nil {
 				switches[spec.Rack] = newRackSwitch(w)
 			}
@@ -128,12 +143,16 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 			if err != nil {
 				return fmt.Errorf("enrol %s: %w", spec.Name, err)
 			}
+			made.Lock()
+			defer made.Unlock()
+			if spec.Kind == Idle {
+				(*identities)[number] = Identity{ID: enrolled.ID}
+				return nil
+			}
 			h, err := newPackedHost(w, number, enrolled, rack)
 			if err != nil {
 				return fmt.Errorf("make %s: %w", spec.Name, err)
 			}
-			made.Lock()
-			defer made.Unlock()
 			w.hosts[number], (*identities)[number] = h, h.Identity
 			return nil
 		})
@@ -195,6 +214,8 @@ type Status struct {
 	Leased, VMs int
 	// Updates counts all that its hosts have received.
 	Updates int64
+	// StubResets counts the times that a stub has pulled all its tenants, and Collections those of the worker's garbage.
+	StubResets, Collections int
 	// Overflows counts the packets that its hosts' tunnels had no room for since they booted.
 	Overflows int
 }
@@ -204,6 +225,7 @@ func (w *Worker) Status(_ None, s *Status) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.Usage, s.Updates = OwnUsage(), w.updates.Load()
+	s.StubResets, s.Collections = int(w.stubResets.Load()), int(runtimeCount("/gc/cycles/total:gc-cycles"))
 	for _, h := range w.hosts {
 		if err := h.status(s); err != nil {
 			return err

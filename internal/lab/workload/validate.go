@@ -15,7 +15,8 @@ const (
 	// MaxEdits is the most edits that one change holds.
 	MaxEdits = 1000
 
-	panelSeats = 5
+	// PanelSeats is how many witnesses a fleet has.
+	PanelSeats = 5
 	// fewestProbes a second are left to a fleet that is scaled down, so that its run still proves something.
 	fewestProbes = 2000
 )
@@ -126,7 +127,7 @@ func (p Phase) validate(s *Spec) error {
 
 func (f Fault) validate(s *Spec) error {
 	exist := map[Target]int{
-		Hosts: s.Fleet.Hosts, Racks: s.Fleet.Racks, Witnesses: min(panelSeats, s.Fleet.Hosts),
+		Hosts: s.Fleet.Hosts, Racks: s.Fleet.Racks, Witnesses: min(PanelSeats, s.Fleet.Hosts),
 		Leader: 1, Followers: s.Fleet.Controllers - 1, Controllers: s.Fleet.Controllers,
 		Zones: s.Fleet.Zones, OtherZones: max(0, s.Fleet.Zones-1),
 	}[f.Target]
@@ -205,7 +206,7 @@ func (s *Spec) scaleFleet(hosts int) {
 	scale := func(n *int) { *n = max(min(*n, 1), int(math.Round(float64(*n)*factor))) }
 	s.Fleet.Hosts = hosts
 	scale(&s.Fleet.Racks)
-	s.Fleet.Racks = max(s.Fleet.Racks, min(max(panelSeats, 2*s.Fleet.Zones), hosts))
+	s.Fleet.Racks = max(s.Fleet.Racks, min(max(PanelSeats, 2*s.Fleet.Zones), hosts))
 	s.ProbesPerS = max(s.ProbesPerS*factor, min(s.ProbesPerS, fewestProbes))
 	for i := range s.Phases {
 		p := &s.Phases[i]
