@@ -398,6 +398,7 @@ func (c *Core) Due() time.Time {
 // Tick does what is due.
 func (c *Core) Tick(now time.Time) {
 	c.endStride(now)
+	c.pulls.gauge.expire(now)
 	c.answerGathered(now)
 	c.dropCopies(now)
 	c.tryLastResort(now)

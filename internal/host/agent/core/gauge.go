@@ -9,21 +9,23 @@ import (
 
 // gauge times the host's link by the parts of its pulls, which a replica sends in bursts.
 type gauge struct {
-	// slowAt is when the link was last found slow, or zero if it has been quick since.
+	// slowAt is when the link was last found slow, or zero if that was over a lease ago.
 	slowAt time.Time
 }
 
 // slowPart is the time for one part on a link that a full update would occupy for longer than any back-off.
 const slowPart = timing.MaxRetry * wire.PartSize / wire.MaxUpdate
 
-// time takes a turn of which some parts have come. Two quick ones are enough, since a host that is taken for slow may have only small pulls.
-// But a shaped link lets a burst through after each pause, so they count only once the link has not been slow for a lease.
+// time takes a turn of which some parts have come. It leaves out their longest gap, since a host that stood still once has no slow link.
 func (g *gauge) time(t *turn) {
-	slow := t.lastAt.Sub(t.firstAt) > slowPart*time.Duration(t.got-1)
-	switch {
-	case slow && t.got > 2:
+	if t.got > 2 && t.lastAt.Sub(t.firstAt)-t.longestGap > slowPart*time.Duration(t.got-2) {
 		g.slowAt = t.lastAt
-	case !slow && t.got >= 2 && t.lastAt.Sub(g.slowAt) > timing.Lease:
+	}
+}
+
+// expire ends a mark that no pull has confirmed for a lease. A quick turn cannot end it sooner, since a shaped link lets a burst through after each pause.
+func (g *gauge) expire(now time.Time) {
+	if now.Sub(g.slowAt) > timing.Lease {
 		g.slowAt = time.Time{}
 	}
 }

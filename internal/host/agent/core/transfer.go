@@ -54,6 +54,7 @@ type turn struct {
 	// asked counts the parts, and got those that have come, from firstAt to lastAt.
 	asked, got      int
 	firstAt, lastAt time.Time
+	longestGap      time.Duration
 	// over says that the replica has sent them all.
 	over bool
 }
@@ -158,8 +159,9 @@ func (t *transfer) take(now time.Time, p *wire.Parts) {
 			continue
 		}
 		if t.got == 0 {
-			t.firstAt = now
+			t.firstAt, t.lastAt = now, now
 		}
+		t.longestGap = max(t.longestGap, now.Sub(t.lastAt))
 		t.have[p.First+i], t.missing, t.got, t.lastAt = true, t.missing-1, t.got+1, now
 	}
 }
