@@ -51,6 +51,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 		out.datagrams = append(out.datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
 		return
 	}
+	l.replica.grantDelay.add(l.rounds.began.Add(now), now-q.came)
 	slot, own := l.slots.Of(q.host)
 	if !own {
 		return

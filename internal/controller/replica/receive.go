@@ -134,7 +134,7 @@ func (l *Lane) receive(now time.Duration, from route, slot int32, datagram []byt
 		return
 	}
 	if a.Request != nil {
-		l.tidings.asked = append(l.tidings.asked, request{host: host, lane: l.index, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request})
+		l.tidings.asked = append(l.tidings.asked, request{host: host, lane: l.index, came: now, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request})
 	}
 	if !l.replica.inHistory(l.edition, host, a) {
 		return

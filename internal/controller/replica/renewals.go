@@ -22,6 +22,7 @@ type renewals struct {
 type request struct {
 	host          id.Host
 	lane          int // that heard it
+	came          time.Duration // on that lane's clock
 	from          route
 	token         id.Token
 	head          id.Version

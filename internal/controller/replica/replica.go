@@ -73,6 +73,7 @@ type Replica struct {
 	departures      departures
 	clocks          hostClocks
 	checks          checks
+	grantDelay      recentWorst
 
 	// These are the applier's. It holds applying only against View.
 	applying  sync.Mutex
