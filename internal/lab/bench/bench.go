@@ -180,7 +180,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 
 	r.say("reading the final state")
 	leases, err := r.collect(ctx, rec)
-	if err != nil {
+	if err = errors.Join(err, r.reportSpread(ctx, outcomes, report)); err != nil {
 		return nil, nil, err
 	}
 	// A cluster that cannot be read back fails the run, but what was measured still stands.

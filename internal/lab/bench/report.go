@@ -166,8 +166,10 @@ type PerHost struct {
 // PhaseReport covers the changes that were due in one phase. The controllers' memory is their most by its end.
 type PhaseReport struct {
 	Load
-	Reads    *Reads       `json:"reads,omitempty"`
-	StagesMs *StageReport `json:"stages_ms,omitempty"`
+	Reads    *Reads         `json:"reads,omitempty"`
+	StagesMs *StageReport   `json:"stages_ms,omitempty"`
+	Spread   SpreadReport   `json:"spread"`
+	Machines MachinesReport `json:"machines"`
 	Use
 }
 

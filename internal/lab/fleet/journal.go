@@ -31,4 +31,5 @@ type journal struct {
 	fates     Shelf[record.Fate]
 	leases    Shelf[Lease]
 	sheddings Shelf[record.Shedding]
+	arrivals  Shelf[Arrival]
 }

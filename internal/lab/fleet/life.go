@@ -135,6 +135,7 @@ func (a *agentLife) Apply(u *policy.Update) error {
 	if err := a.filter.Apply(u); err != nil {
 		return err
 	}
+	a.host.trace.observe(a.host.number, u, &a.journal.arrivals)
 	a.host.shed.Observe(u, func(t id.Tenant, ends bool) {
 		a.journal.sheddings.Put(record.Shedding{Host: a.host.number, Tenant: record.Tenant(t), At: Now(), Ends: ends})
 	})

@@ -28,6 +28,7 @@ type packedHost struct {
 	rack *rackSwitch
 
 	shed      sheds.Watch
+	trace     tracer
 	condition fault.Condition
 	boot      atomic.Pointer[boot] // nil while it is powered off
 	agent     *agentLife           // nil while it is down
