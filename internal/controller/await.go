@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -62,7 +62,7 @@ func (c *controller) AwaitEnforced(ctx context.Context, tenant id.Tenant, v id.V
 	return c.enforcing.await(ctx, tenant, &waiter{from: v, done: func(s *state.State) bool {
 		enforced := s.Enforced(tenant, v)
 		if !enforced && s.Ledger().Floor(tenant) >= v {
-			api.NoteFloor(ctx)
+			frame.NoteFloor(ctx)
 		}
 		return enforced
 	}})

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/status"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -35,7 +35,7 @@ func (c *controller) reportDivergence(ctx context.Context) {
 		return
 	}
 	d := c.replica.Diverge(errors.Unwrap(c.log.Halted()).Error())
-	c.Log.Error("this controller has halted, since its state is not the cluster's; "+api.HaltRemedy, "why", d.Why)
+	c.Log.Error("this controller has halted, since its state is not the cluster's; "+status.HaltRemedy, "why", d.Why)
 	if d.Version != 0 {
 		if err := c.Node.SaveDoubt(d.Version); err != nil {
 			c.Log.Error("cannot note that hosts must load their tables again", "err", err)

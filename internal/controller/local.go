@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 )
 
 // serveLocally answers root on the socket in the folder, with or without a quorum.
@@ -15,7 +15,7 @@ func (c *controller) serveLocally(ctx context.Context) error {
 		c.Log.Warn("cannot open the local socket", "err", err)
 		return nil
 	}
-	server := api.NewServer(c.api.Local(), nil)
+	server := frame.NewServer(c.api.Local(), nil)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return fmt.Errorf("serving the local socket: %w", err)

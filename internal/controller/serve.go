@@ -10,7 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
+	"github.com/palisade-cloud/palisade/internal/controller/api/vms"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -63,8 +64,8 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, admit func() 
 	}
 	requests, endWaits := context.WithCancel(context.WithoutCancel(ctx))
 	defer endWaits()
-	go c.api.EndLostConsoles(requests)
-	server := api.NewServer(c.api, c.apiTLS())
+	go vms.EndLostConsoles(requests, c.api)
+	server := frame.NewServer(c.api, c.apiTLS())
 	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
 	server.BaseContext = func(net.Listener) context.Context { return requests }
 	failed := make(chan error, 1)

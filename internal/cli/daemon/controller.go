@@ -15,7 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller"
-	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -43,7 +43,7 @@ func controllerCommand() *cobra.Command {
 			}
 			defer n.Close()
 			return flags.run(cmd, n.Name, func(ctx context.Context, log *slog.Logger) error {
-				heap, requests := hugepages.Use(largestHeap), api.NewRequestMemory()
+				heap, requests := hugepages.Use(largestHeap), frame.NewRequestMemory()
 				go populateAhead(ctx, heap)
 				go paceCollector(ctx, requests, func() uint64 { return spareMemory(heap) })
 				return controller.Run(ctx, controller.Config{Node: n, Log: log, RequestMemory: requests, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}})

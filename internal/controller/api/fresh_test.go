@@ -1,17 +1,13 @@
 package api_test
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
@@ -128,18 +124,6 @@ func TestARemovalThatBrokeOffIsNotCalledRefused(t *testing.T) {
 	c.Set(apitest.Faults{})
 	if again, other := remove("k"), remove("another"); first.err.Code != client.CodeUnavailable || again.err.Code != "" || !strings.Contains(other.body, "not_found") {
 		t.Errorf("got %s, then %s, and under another key %s", first.body, again.body, other.body)
-	}
-}
-
-func TestAChangeOfMembersThatTimesOutIsInDoubt(t *testing.T) {
-	c := apitest.Start(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	err := api.ChangeMembers(api.New(c.Backend, api.Options{}), ctx, func(ctx context.Context, n *consensus.Node) error {
-		return n.AddMember(ctx, consensus.Member{ID: 9, Addr: "127.0.0.1:0", Voter: true}) // it never runs
-	})
-	if client.CodeOf(err) != client.CodeUnavailable {
-		t.Errorf("got %v", err)
 	}
 }
 

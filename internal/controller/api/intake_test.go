@@ -37,7 +37,7 @@ func TestAConnectionIsReadBeforeMostOfAnotherClientsMany(t *testing.T) {
 	c := apitest.Start(t)
 	synctest.Test(t, func(t *testing.T) {
 		server := api.New(c.Backend, api.Options{})
-		server.SetYield(func() { time.Sleep(100 * time.Millisecond) })
+		server.Yield = func() { time.Sleep(100 * time.Millisecond) }
 		var all sync.WaitGroup
 		defer all.Wait()
 		clients := &talkers{from: "192.0.2.1:1"}

@@ -27,7 +27,7 @@ func TestSortsOfLongListsHoldUpOnlyEachOther(t *testing.T) {
 		return of.Client.Get(ctx, "/v1/tenants/self/groups?"+query, new(client.Page[client.Group]))
 	}
 
-	sorts := c.API.SortTurns()
+	sorts := c.API.LongReads
 	defer sorts.Take(ctx, share.Holder{Tenant: 1}, time.Minute)()
 	end := sorts.Take(ctx, share.Holder{Tenant: 2}, time.Minute)
 	sorted := make(chan error, 1)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
@@ -47,7 +48,7 @@ func Start(t testing.TB) *Cluster {
 	secret := client.NewSecret()
 	h := Must(history.Open(t.TempDir(), history.Retention{Bytes: 1 << 18}, nil)) // small files, and nothing prunes them
 	t.Cleanup(func() { _ = h.Close() })
-	c := &Cluster{Backend: newBackend(secret, openLog(t), h), Memory: api.NewRequestMemory()}
+	c := &Cluster{Backend: newBackend(secret, openLog(t), h), Memory: frame.NewRequestMemory()}
 	for i := range 3 {
 		c.AddHost(fmt.Sprint("host-", i+1))
 	}
@@ -58,7 +59,7 @@ func Start(t testing.TB) *Cluster {
 	})
 	c.API = api.New(c.Backend, api.Options{Authority: Must(pki.NewAuthority()), History: h, Usage: keeper, Memory: c.Memory, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
 	c.HTTP = httptest.NewUnstartedServer(nil)
-	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API, nil), true
+	c.HTTP.Config, c.HTTP.EnableHTTP2 = frame.NewServer(c.API, nil), true
 	c.HTTP.Listener = c.API.Listen(c.HTTP.Listener)
 	c.HTTP.StartTLS()
 	t.Cleanup(func() {

@@ -1,0 +1,261 @@
+// Package compile turns the API's edits into the state machine's.
+package compile
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/api/view"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Compiler turns the API's edits into the state machine's. It settles spelling
+// only: whatever depends on the state is judged when the change applies.
+type Compiler struct {
+	Host  func(client.HostID) (id.Host, error)
+	seeds seedChecker
+}
+
+// kindOf returns the JSON name of the field that an edit sets.
+func kindOf(e *client.Edit) (string, error) {
+	kind := ""
+	for _, k := range [...]struct {
+		name string
+		set  bool
+	}{
+		{"create_group", e.CreateGroup != nil}, {"update_group", e.UpdateGroup != nil}, {"delete_group", e.DeleteGroup != ""},
+		{"add_rule", e.AddRule != nil}, {"remove_rule", e.RemoveRule != nil},
+		{"put_rule_set", e.PutRuleSet != nil}, {"delete_rule_set", e.DeleteRuleSet != nil},
+		{"add_blocks", e.AddBlocks != nil}, {"remove_blocks", e.RemoveBlocks != nil}, {"set_blocks", e.SetBlocks != nil},
+		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
+		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
+		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
+		{"reset_disk", e.ResetDisk != ""}, {"limit_vm", e.LimitVM != nil},
+		{"rescue_vm", e.RescueVM != nil}, {"unrescue_vm", e.UnrescueVM != ""},
+		{"quarantine", e.Quarantine != nil}, {"lift_quarantine", e.LiftQuarantine != nil},
+		{"suspend_tenant", e.SuspendTenant != nil}, {"resume_tenant", e.ResumeTenant},
+		{"take_address", e.TakeAddress != nil}, {"attach_address", e.AttachAddress != nil},
+		{"detach_address", e.DetachAddress != ""}, {"release_address", e.ReleaseAddress != ""},
+	} {
+		if k.set && kind != "" {
+			return "", frame.Fail(client.CodeInvalid, "", "the edit sets both %s and %s: make them two edits", kind, k.name)
+		}
+		if k.set {
+			kind = k.name
+		}
+	}
+	if kind == "" {
+		return "", frame.Fail(client.CodeInvalid, "", "the edit is empty: set one field, such as add_rule or create_vm")
+	}
+	return kind, nil
+}
+
+// Compile appends the edits that e stands for.
+func (c *Compiler) Compile(e *client.Edit, edits *[]state.Edit) (kind string, err error) {
+	if kind, err = kindOf(e); err != nil {
+		return "", err
+	}
+	if e.Force && e.SuspendTenant == nil && e.StopVM == "" && e.RebootVM == "" && e.RescueVM == nil && e.UnrescueVM == "" {
+		return kind, frame.Fail(client.CodeInvalid, "", "force goes only with stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm")
+	}
+	out := state.Edit{Force: e.Force}
+	if e.IfTaken != nil {
+		if e.AttachAddress == nil && e.DetachAddress == "" && e.ReleaseAddress == "" {
+			return kind, frame.Fail(client.CodeInvalid, "", "if_taken goes only with attach_address, detach_address or release_address")
+		}
+		out.IfTaken = new(state.DateOf(*e.IfTaken))
+	}
+	if seen := e.IfQuarantine; seen != nil {
+		if e.LiftQuarantine == nil && !e.ResumeTenant {
+			return kind, frame.Fail(client.CodeInvalid, "", "if_quarantine goes only with lift_quarantine or resume_tenant")
+		}
+		out.IfQuarantine = &state.SeenQuarantine{Since: state.DateOf(seen.Since), Reason: seen.Reason}
+	}
+	switch {
+	case e.CreateGroup != nil:
+		out.CreateGroup = &state.CreateGroup{Name: e.CreateGroup.Name, Description: e.CreateGroup.Description}
+		out.CreateGroup.Rules, err = compileRules(e.CreateGroup.Rules)
+	case e.UpdateGroup != nil:
+		return kind, compileGroupUpdate(e.UpdateGroup, edits)
+	case e.DeleteGroup != "":
+		out.DeleteGroup = new(view.GroupRef(e.DeleteGroup))
+	case e.AddRule != nil:
+		out.AddRule = &state.AddRule{Group: view.GroupRef(e.AddRule.Group), KeepDescription: e.AddRule.KeepDescription, KeepExpiry: e.AddRule.KeepExpiry}
+		out.AddRule.Rule, err = Rule("rule", e.AddRule.Rule)
+	case e.RemoveRule != nil:
+		out.RemoveRule, err = compileRemoval(e.RemoveRule)
+	case e.PutRuleSet != nil:
+		err = compilePutRuleSet(e.PutRuleSet, &out)
+	case e.DeleteRuleSet != nil:
+		err = compileDeleteRuleSet(e.DeleteRuleSet, &out)
+	case e.AddBlocks != nil:
+		out.AddBlocks, err = Blocks(&e.AddBlocks.BlockList, false)
+		out.AddBlocks.Shorten = e.AddBlocks.Shorten
+	case e.RemoveBlocks != nil:
+		out.RemoveBlocks, err = Blocks(&e.RemoveBlocks.BlockList, false)
+		out.RemoveBlocks.IfPresent, out.RemoveBlocks.SpareVMs = e.RemoveBlocks.IfPresent, false
+	case e.SetBlocks != nil:
+		out.SetBlocks, err = Blocks(e.SetBlocks, true)
+	case e.AddMember != nil:
+		out.AddMember = &state.Member{Group: view.GroupRef(e.AddMember.Group), VM: view.VmRef(e.AddMember.VM)}
+	case e.RemoveMember != nil:
+		out.RemoveMember = &state.Member{Group: view.GroupRef(e.RemoveMember.Group), VM: view.VmRef(e.RemoveMember.VM)}
+	case e.Quarantine != nil:
+		out.Cut = &state.Cut{Reason: e.Quarantine.Reason}
+		out.Cut.VM, err = compileTarget(e.Quarantine.QuarantineTarget)
+	case e.LiftQuarantine != nil:
+		out.Lift = &state.Lift{All: e.LiftQuarantine.All}
+		out.Lift.VM, err = compileTarget(e.LiftQuarantine.QuarantineTarget)
+	case e.SuspendTenant != nil:
+		out.SuspendTenant = &state.SuspendTenant{Reason: e.SuspendTenant.Reason}
+	case e.ResumeTenant:
+		out.ResumeTenant = new(state.ResumeTenant)
+	default: // At most one of these has the edit's kind.
+		err = cmp.Or(c.compileVMEdit(e, &out), compileAddressEdit(e, &out))
+	}
+	*edits = append(*edits, out)
+	return kind, err
+}
+
+func (c *Compiler) compileVMEdit(e *client.Edit, out *state.Edit) (err error) {
+	switch {
+	case e.CreateVM != nil:
+		out.CreateVM = compileVM(e.CreateVM)
+		out.CreateVM.Spread, err = compileSpread("spread_over", client.Spread{Group: e.CreateVM.SpreadGroup, Over: e.CreateVM.SpreadOver})
+		if err == nil {
+			err = c.seeds.clean(out.CreateVM)
+		}
+		if err == nil {
+			out.CreateVM.Host, err = c.Host(e.CreateVM.Host)
+		}
+	case e.UpdateVM != nil:
+		out.UpdateVM = compileVMUpdate(e.UpdateVM)
+		out.IfVersion, err = view.ParseETag(view.WithoutVMMark(e.UpdateVM.IfMatch))
+		if err == nil && e.UpdateVM.Spread != nil {
+			out.UpdateVM.Spread = new(state.Spread)
+			*out.UpdateVM.Spread, err = compileSpread("spread.over", *e.UpdateVM.Spread)
+		}
+	case e.MoveVM != nil:
+		out.MoveVM = &state.MoveVM{VM: view.VmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
+		out.MoveVM.Host, err = c.Host(e.MoveVM.Host)
+	case e.LimitVM != nil:
+		out.LimitVM = &state.LimitVM{VM: view.VmRef(e.LimitVM.VM), Limits: Limits(e.LimitVM.LimitsPatch), Mark: e.LimitVM.Mark}
+		out.IfVersion, err = view.ParseETag(view.WithoutVMMark(e.LimitVM.IfMatch))
+	case e.StartVM != "":
+		out.StartVM = new(view.VmRef(e.StartVM))
+	case e.StopVM != "":
+		out.StopVM = new(view.VmRef(e.StopVM))
+	case e.RebootVM != "":
+		out.RebootVM = new(view.VmRef(e.RebootVM))
+	case e.ResetDisk != "":
+		out.ResetDisk = new(view.VmRef(e.ResetDisk))
+	case e.RescueVM != nil:
+		out.RescueVM, err = c.compileRescue(e.RescueVM)
+	case e.UnrescueVM != "":
+		out.UnrescueVM = new(view.VmRef(e.UnrescueVM))
+	case e.DeleteVM != "":
+		out.DeleteVM = new(view.VmRef(e.DeleteVM))
+	}
+	return err
+}
+
+func compileAddressEdit(e *client.Edit, out *state.Edit) (err error) {
+	switch {
+	case e.TakeAddress != nil:
+		out.Take, err = compileTake(e.TakeAddress)
+	case e.AttachAddress != nil:
+		out.Attach = &state.Attach{VM: view.VmRef(e.AttachAddress.VM)}
+		out.Attach.Addr, err = view.ParseAddr(e.AttachAddress.Address)
+	case e.DetachAddress != "":
+		out.Detach = new(policy.Addr)
+		*out.Detach, err = view.ParseAddr(e.DetachAddress)
+	case e.ReleaseAddress != "":
+		out.Release = new(policy.Addr)
+		*out.Release, err = view.ParseAddr(e.ReleaseAddress)
+	}
+	return err
+}
+
+// compileGroupUpdate sets the rules first, while the group still has the name that the request knows it by.
+func compileGroupUpdate(u *client.UpdateGroup, edits *[]state.Edit) error {
+	group := view.GroupRef(u.Group)
+	version, err := view.ParseETag(u.IfMatch)
+	if err != nil {
+		return err
+	}
+	if u.Rules != nil {
+		rules, err := compileRules(*u.Rules)
+		if err != nil {
+			return err
+		}
+		*edits = append(*edits, state.Edit{IfVersion: version, SetRules: &state.SetRules{Group: group, Rules: rules}})
+	}
+	if u.Rules == nil || u.Name != nil || u.Description != nil {
+		*edits = append(*edits, state.Edit{IfVersion: version, UpdateGroup: &state.UpdateGroup{Group: group, Name: u.Name, Description: u.Description}})
+	}
+	return nil
+}
+
+func Rule(field string, r client.Rule) (state.RuleSpec, error) {
+	rule, peerName, err := ruletext.Compile(r)
+	if err != nil {
+		return state.RuleSpec{}, frame.Under(field, frame.Fail(client.CodeInvalid, err.Field, "%s", err.Message))
+	}
+	term, bad := compileTerm(r.Term)
+	if bad != nil {
+		return state.RuleSpec{}, frame.Under(field, bad)
+	}
+	return state.RuleSpec{Rule: rule, PeerName: peerName, Description: r.Description, Term: term}, nil
+}
+
+func compileRules(rules []client.Rule) ([]state.RuleSpec, error) {
+	specs := make([]state.RuleSpec, len(rules))
+	for i, r := range rules {
+		var err error
+		if specs[i], err = Rule(fmt.Sprintf("rules[%d]", i), r); err != nil {
+			return nil, err
+		}
+	}
+	return specs, nil
+}
+
+func compileRemoval(r *client.RemoveRule) (*state.RemoveRule, error) {
+	out := &state.RemoveRule{Group: view.GroupRef(r.Group)}
+	if (r.Rule == nil) == (r.ID == "") {
+		return nil, frame.Fail(client.CodeInvalid, "id", "name the rule by its id or by its content (rule), and not by both")
+	}
+	if r.Rule != nil {
+		spec, err := Rule("rule", *r.Rule)
+		out.Rule = &spec
+		return out, err
+	}
+	var ok bool
+	if out.ID, ok = id.ParseRule(string(r.ID)); !ok {
+		return nil, frame.Fail(client.CodeNotFound, "id", "%.40q is not a rule's id: read the group to see its rules' ids", r.ID)
+	}
+	return out, nil
+}
+
+func compileVM(v *client.VMSpec) *state.CreateVM {
+	return &state.CreateVM{
+		Name: v.Name, Size: state.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
+		Groups: view.GroupRefs(v.Groups), NoGroups: v.Groups != nil && len(v.Groups) == 0,
+		Image: string(v.Image), Snapshot: SnapshotRef(v.FromSnapshot), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData, Zone: v.Zone,
+	}
+}
+
+func compileVMUpdate(u *client.UpdateVM) *state.UpdateVM {
+	out := &state.UpdateVM{VM: view.VmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB, Zone: u.RequiredZone}
+	if u.Groups != nil {
+		out.Groups = new(view.GroupRefs(*u.Groups))
+	}
+	if u.CPUs != 0 || u.MemoryMiB != 0 {
+		out.Size = &state.Size{CPUs: u.CPUs, MemoryMiB: u.MemoryMiB}
+	}
+	return out
+}

@@ -1,0 +1,24 @@
+package compile
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+func compileTerm(t client.Term) (state.Term, *client.Error) {
+	const mostSeconds = int(state.MaxLife / time.Second)
+	switch {
+	case t.TTLSeconds == nil && t.Expires.IsZero():
+		return state.Term{}, nil
+	case t.TTLSeconds == nil:
+		return state.Term{Expires: max(state.DateOf(t.Expires), 1)}, nil // zero would mean never
+	case !t.Expires.IsZero():
+		return state.Term{}, frame.Fail(client.CodeInvalid, "ttl_seconds", "give a time to end at or a length of time, and not both")
+	case *t.TTLSeconds < 1 || *t.TTLSeconds > mostSeconds:
+		return state.Term{}, frame.Fail(client.CodeInvalid, "ttl_seconds", "a ttl is from 1 second to %d days, and not %d seconds; leave it out to mean no expiry", mostSeconds/86400, *t.TTLSeconds)
+	}
+	return state.Term{Life: time.Duration(*t.TTLSeconds) * time.Second}, nil
+}

@@ -1,0 +1,17 @@
+package compile
+
+import (
+	"cmp"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+func SnapshotRef(ref client.SnapshotID) state.SnapshotRef {
+	if s, ok := id.ParseSnapshot(string(ref)); ok {
+		return state.SnapshotRef{ID: s}
+	}
+	return state.SnapshotRef{Name: cmp.Or(fold.Text(ref), string(ref))} // Blanks must not pass for no snapshot.
+}

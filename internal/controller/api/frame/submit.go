@@ -1,0 +1,95 @@
+package frame
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// Submit commits a command as the caller's. The state machine's refusal is returned as a *state.Error.
+func (s *Server) Submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+	if err := cmd.Check(); err != nil {
+		return state.Result{}, err
+	}
+	c := CallerOf(ctx)
+	cmd.Actor = c.Token.ID
+	if cmd.Settle != nil && cmd.Settle.Version != 0 {
+		cmd.Settle.Tenant = c.Tenant
+	}
+	if c.Attempt != nil {
+		c.Attempt.label(cmd)
+	}
+	ticket, err := s.awaitTurn(ctx, cmd)
+	if err != nil {
+		return state.Result{}, err
+	}
+	// A client that hangs up does not take its command out of the log, so it keeps its place in the window.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), QuorumTimeout)
+	defer cancel()
+	result, err := s.Backend.Submit(ctx, cmd)
+	s.Writes.Leave(ticket, err == nil, result.Version)
+	if err != nil {
+		return result, NoQuorum()
+	}
+	c.wrote = result.Version
+	if c.Attempt != nil {
+		c.Attempt.Settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
+		c.setVersion(result.Version)
+	}
+	applied := result.Err == nil || result.Err.Code == state.CodeAlreadyApplied
+	switch {
+	case result.Replayed && applied && c.Tenant != id.Fleet && c.namesAnyTenant() && result.Tenant != c.Tenant:
+		// The name has passed to another tenant, or may have: an old or a lost answer does not say whose it was.
+		c.Tenant = result.Tenant
+		return result, c.AlreadyApplied(result.Version)
+	case result.Err == nil:
+		return result, nil
+	case result.Err.Code == state.CodeAlreadyApplied:
+		return result, c.AlreadyApplied(result.Version)
+	}
+	return result, result.Err
+}
+
+// longestWait is how long a write may wait for its turn, unless its tenant is under its fair share.
+const longestWait = 3 * timing.Turn
+
+// awaitTurn returns once the scheduler lets a command go to the log.
+func (s *Server) awaitTurn(ctx context.Context, cmd *state.Command) (*scheduler.Ticket, error) {
+	c, arrived := CallerOf(ctx), time.Now()
+	r := scheduler.Request{
+		Tenant: c.account(), Token: uint64(c.Token.ID), Deadline: arrived.Add(longestWait), Bytes: int(c.Request.ContentLength), InDoubt: c.inDoubt(),
+	}
+	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
+		r.Bytes = len(cmd.Encode())
+	}
+	s.Backend.Peek(func(st *state.State) { r.Impact = st.Impact(cmd) })
+	r.Class = scheduler.ClassOf(r.Impact)
+	ticket, err := s.Writes.Enter(ctx, r)
+	c.Queued += time.Since(arrived)
+	if err != nil {
+		return nil, c.gotNoTurn(err)
+	}
+	return ticket, nil
+}
+
+// gotNoTurn words one of package admission's errors.
+func (c *Caller) gotNoTurn(err error) error {
+	if held, _ := errors.AsType[admission.Held](err); held.For > 0 {
+		c.header.Set(client.HoldHeader, strconv.FormatInt(held.For.Milliseconds()+1, 10))
+	}
+	switch {
+	case errors.Is(err, admission.ErrOverloaded):
+		return Overloaded()
+	case errors.Is(err, admission.ErrOutpaced):
+		return Fail(client.CodeUnavailable, "", "this controller is much slower than the others: try another, and repeat the write with the same Idempotency-Key")
+	}
+	return NoQuorum()
+}

@@ -1,0 +1,146 @@
+package tenants
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
+	"github.com/palisade-cloud/palisade/internal/controller/api/view"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+func (s routes) tenantRoutes() {
+	frame.Route(s.Server, frame.Op("list-tenants", "GET /v1/tenants", frame.Operators, "List tenants"),
+		func(ctx context.Context, in *frame.OrderedList) (*frame.Reply[client.Page[client.Tenant]], error) {
+			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Tenant], error) {
+				return frame.Page(c, st, in.Lists(st).Tenants(in.Last, in.Limit), func(t state.Tenant) client.Tenant { return describeTenant(st, t) }), nil
+			})
+		})
+	frame.Route(s.Server, frame.Op("get-tenant", "GET "+frame.TenantPath, frame.Members, "Read a tenant, with its quota and usage"),
+		func(ctx context.Context, _ *frame.InTenant) (*frame.Reply[client.Tenant], error) {
+			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Tenant, error) {
+				t, _ := st.Tenant(c.Tenant)
+				return describeTenant(st, t), nil
+			})
+		})
+	frame.Route(s.Server, frame.Op("create-tenant", "POST /v1/tenants", frame.Operators, "Create a tenant, closed to ingress and open to egress"), s.createTenant)
+	frame.Route(s.Server, frame.Op("set-quota", "PATCH "+frame.TenantPath+"/quota", frame.Operators, "Alter a tenant's quota"), s.setQuota)
+	frame.Route(s.Server, frame.Op("delete-tenant", "DELETE "+frame.TenantPath, frame.Operators, "Delete a tenant with its groups and tokens"),
+		func(ctx context.Context, in *struct {
+			frame.InTenant
+			frame.Keyed
+			frame.Waiting
+			WithVMs bool `query:"with_vms" doc:"Delete its VMs, their disks and its snapshots too. Without this, a tenant that has a VM or a snapshot is refused with in_use."`
+			IfEmpty bool `query:"if_empty" deprecated:"true" doc:"This is the default."`
+		}) (*frame.Reply[client.Change], error) {
+			tenant := frame.CallerOf(ctx).Tenant
+			out, err := s.Commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty || !in.WithVMs}},
+				func(*state.Result) (frame.Goal, []client.EditResult) { return frame.Goal{Tenant: tenant}, nil })
+			if e, ok := errors.AsType[*state.Error](err); ok && e.Code == state.CodeInUse {
+				return nil, frame.Fail(client.CodeInUse, e.Field, "%s: to delete its VMs, their disks and its snapshots too, set with_vms", e.Message)
+			}
+			if out != nil {
+				out.Body.DisksLeft = view.DisksLeft(ctx, s.Server, tenant)
+			}
+			return out, err
+		})
+}
+
+func (s routes) createTenant(ctx context.Context, in *struct {
+	frame.Keyed
+	Body client.TenantSpec
+}) (*frame.Reply[client.Tenant], error) {
+	if fold.Text(in.Body.Name) == string(client.Self) {
+		return nil, frame.Fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
+	}
+	quotas := patchOf(in.Body.Quota).Over(state.DefaultQuotas())
+	quotas.DiskMiB, quotas.Blocks = in.Body.Quota.DiskMiB, in.Body.Quota.Blocks
+	quotas.Snapshots, quotas.SnapshotMiB = in.Body.Quota.Snapshots, in.Body.Quota.SnapshotMiB
+	result, err := s.Submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
+	if err != nil {
+		return nil, err
+	}
+	return s.tenantAfterWrite(ctx, result.Tenant, result.Version)
+}
+
+func (s routes) setQuota(ctx context.Context, in *struct {
+	frame.InTenant
+	frame.Keyed
+	IfMatch string `header:"If-Match" doc:"The tenant's quota_etag. The change is refused if the quota has changed since."`
+	Body    client.Quota
+}) (*frame.Reply[client.Tenant], error) {
+	read, err := s.quotasTagged(ctx, in.IfMatch)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.Submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: frame.CallerOf(ctx).Tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
+		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks, IfStill: read}})
+	if err != nil {
+		return nil, err
+	}
+	return s.tenantAfterWrite(ctx, frame.CallerOf(ctx).Tenant, result.Version)
+}
+
+// quotaTag stands in for a version, which quotas do not have.
+func quotaTag(q state.Quotas) id.Version {
+	sum := sha256.Sum256([]byte(q.String()))
+	return id.Version(binary.BigEndian.Uint64(sum[:]))
+}
+
+// quotasTagged returns the tenant's quotas if they have that etag, so that the log can hold the change to them. With no etag it returns nil.
+func (s routes) quotasTagged(ctx context.Context, ifMatch string) (*state.Quotas, error) {
+	tag, err := view.ParseETag(ifMatch)
+	if tag == 0 {
+		return nil, err
+	}
+	var t state.Tenant
+	err = s.Read(ctx, func(st *state.State) error {
+		t, _ = st.Tenant(frame.CallerOf(ctx).Tenant) // The log refuses one that is missing.
+		return nil
+	})
+	if err == nil && t.ID != 0 && quotaTag(t.Quotas) != tag {
+		return nil, frame.FromState(state.QuotasChanged())
+	}
+	return &t.Quotas, err
+}
+
+func (s routes) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version id.Version) (*frame.Reply[client.Tenant], error) {
+	var out *frame.Reply[client.Tenant]
+	s.Backend.Peek(func(st *state.State) {
+		if t, ok := st.Tenant(tenant); ok {
+			out = &frame.Reply[client.Tenant]{Body: describeTenant(st, t)}
+		}
+	})
+	if out == nil {
+		return nil, frame.CallerOf(ctx).AlreadyApplied(version)
+	}
+	return out, nil
+}
+
+func patchOf(q client.Quota) *state.QuotaPatch {
+	return &state.QuotaPatch{
+		VMs: q.VMs, CPUs: q.CPUs, MemoryMiB: q.MemoryMiB, Groups: q.Groups, Rules: q.Rules, RulesPerGroup: q.RulesPerGroup,
+		GroupsPerVM: q.GroupsPerVM, MembersPerGroup: q.MembersPerGroup, Floating: q.Floating, TextMiB: q.TextMiB,
+	}
+}
+
+func describeTenant(st *state.State, t state.Tenant) client.Tenant {
+	q, u := &t.Quotas, t.Usage
+	return client.Tenant{
+		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: st.Calendar().Date(t.Created).Time(), Quarantines: view.PresentQuarantines(st, t.ID, nil),
+		Suspension: view.PresentSuspension(st, &t), QuotaETag: view.Etag(quotaTag(t.Quotas)),
+		Quota: client.Quota{
+			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
+			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
+			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
+			Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()), Blocks: new(q.BlockLimit()),
+		},
+		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
+			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB()},
+	}
+}

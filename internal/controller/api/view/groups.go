@@ -1,0 +1,27 @@
+package view
+
+import (
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Tagged is a JSON answer that a conditional write can refer to.
+type Tagged[T any] struct {
+	ETag string `header:"ETag"`
+	Body T
+}
+
+func Rule(st *state.State, g *state.Group, r policy.Rule) client.Rule {
+	out := ruletext.Describe(r)
+	out.ID = client.RuleID(state.RuleID(g.ID, r).String())
+	out.Expires = st.Calendar().Until(g.Expires(r)).Time()
+	if text := g.RuleDescription(r); text != "" {
+		out.Description = &text
+	}
+	if r.Peer != 0 {
+		out.PeerName = st.Group(g.Tenant, state.GroupRef{ID: r.Peer}).Name
+	}
+	return out
+}

@@ -1,0 +1,51 @@
+package view
+
+import (
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+func QuarantinesOf(st *state.State, v *state.VM) []client.Quarantine {
+	ofTenant, own := st.Quarantines(v)
+	return Quarantines(st.Calendar(), ofTenant, own)
+}
+
+func Quarantines(cal state.Calendar, ofTenant, ofVM []state.Quarantine) (out []client.Quarantine) {
+	for i, list := range [...][]state.Quarantine{ofTenant, ofVM} {
+		for _, q := range list {
+			out = append(out, client.Quarantine{By: OwnerRole(q.ByOperator), ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: cal.Date(q.Since).Time(), Reason: q.Reason})
+		}
+	}
+	return out
+}
+
+// PresentQuarantines lists those of a VM, or with nil of the tenant, and says whether they are enforced.
+func PresentQuarantines(st *state.State, t id.Tenant, v *state.VM) []client.Quarantine {
+	tenant, _ := st.Tenant(t)
+	var own []state.Quarantine
+	if v != nil {
+		own = v.Quarantines
+	}
+	all := Quarantines(st.Calendar(), tenant.Quarantines, own)
+	for i := range all {
+		all[i].Pending = !st.CutOff(t, v)
+	}
+	return all
+}
+
+// CutOff says which quarantine a VM is in, if any.
+func CutOff(st *state.State, v *state.VM) string {
+	if all := PresentQuarantines(st, v.Tenant, v); len(all) > 0 {
+		return v.Name + " is cut off by " + all[0].String()
+	}
+	return ""
+}
+
+func PresentSuspension(st *state.State, t *state.Tenant) *client.Suspension {
+	q := t.Suspension()
+	if q == nil {
+		return nil
+	}
+	return &client.Suspension{Since: st.Calendar().Date(q.Since).Time(), Reason: q.Reason, Pending: !st.CutOff(t.ID, nil)}
+}

@@ -1,0 +1,59 @@
+// Package view converts between the state's records and the API's forms, where several groups of routes need that.
+package view
+
+import (
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// InVM is the input of the routes about one VM.
+type InVM struct {
+	VM client.VMID `path:"vm" doc:"An id or a name."`
+}
+
+type VmRead struct {
+	frame.InTenant
+	InVM
+}
+
+func FindVM(c *frame.Caller, st *state.State, ref client.VMID) (*state.VM, error) {
+	if v := st.VM(c.Tenant, VmRef(ref)); v != nil {
+		return v, nil
+	}
+	return nil, frame.Missing("VM", string(ref))
+}
+
+func VmPage(c *frame.Caller, st *state.State, p state.Page[*state.VM]) client.Page[client.VM] {
+	return frame.Page(c, st, p, func(v *state.VM) client.VM { return VM(c, st, v) })
+}
+
+func VM(c *frame.Caller, st *state.State, v *state.VM) client.VM {
+	seen := c.See(st, v)
+	out := client.VM{
+		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
+		State: client.VMState(seen.Status), Stopped: v.Stopped, Reason: seen.Reason, LastReport: client.VMState(seen.Logged), AtFlowLimit: seen.Signs.Has(vm.AtFlowLimit), Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
+		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, DiskMiB: v.DiskMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
+		Zone: st.ZoneOf(v), ZoneRequired: v.Zone != "", SpreadGroup: v.Spread.Group, SpreadOver: client.SpreadOver(v.Spread.Over()),
+		Created: st.Calendar().Date(v.Created).Time(), ETag: vmETag(v.Version), Quarantines: PresentQuarantines(st, v.Tenant, v), Suspended: v.Suspended, Rescue: presentRescue(v.Rescue),
+		Limits: PresentLimits(st.LimitsOf(v)), LimitsMark: v.LimitsMark, NotYetRun: !v.HasRun, DiskLost: v.DiskLost, ResizePending: v.Held != state.Size{} && v.Held != v.Size,
+	}
+	if seen.Sighting.Ago > 0 {
+		out.HeardAgoMS = new(seen.Sighting.Ago.Milliseconds())
+	}
+	if v.Snapshot != 0 {
+		out.FromSnapshot = client.SnapshotID(v.Snapshot.String())
+	}
+	if v.Floating != 0 {
+		out.FloatingAddress, out.FloatingPending = v.Floating.String(), st.Moving(st.FindFloating(v.Floating))
+	}
+	for i, g := range v.Groups {
+		out.Groups[i] = client.GroupID(g.String())
+		out.GroupNames = append(out.GroupNames, st.Group(v.Tenant, state.GroupRef{ID: g}).Name)
+	}
+	if c.IsOperator() {
+		out.Host, out.HostName = client.HostID(v.Host.String()), frame.HostName(st, v.Host)
+	}
+	return out
+}
