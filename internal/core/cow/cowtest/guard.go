@@ -83,6 +83,8 @@ func (g *Guard) sum(v reflect.Value) (sum uint64) {
 		if !v.IsNil() {
 			return mix(1, g.sum(v.Elem()))
 		}
+	case v.Type() == reflect.TypeFor[[]byte]():
+		return maphash.Bytes(seed, v.Bytes())
 	case kind == reflect.Slice || kind == reflect.Array:
 		for i := range v.Len() {
 			sum = mix(sum, g.sum(v.Index(i)))
@@ -91,7 +93,7 @@ func (g *Guard) sum(v reflect.Value) (sum uint64) {
 		for key, value := range v.Seq2() {
 			sum += mix(g.sum(key), g.sum(value))
 		}
-	case kind == reflect.Struct && v.Type().PkgPath() == cowPackage && strings.HasPrefix(v.Type().Name(), "Map["):
+	case kind == reflect.Struct && v.Type().PkgPath() == cowPackage && (strings.HasPrefix(v.Type().Name(), "Map[") || v.Type().Name() == "Tree"):
 		return g.sumEntries(v)
 	case kind == reflect.Struct:
 		for field, value := range v.Fields() {
@@ -103,7 +105,7 @@ func (g *Guard) sum(v reflect.Value) (sum uint64) {
 	return sum
 }
 
-// sumEntries reads a cow.Map through its All, since its links have no type to follow.
+// sumEntries reads a cow.Map or Tree through its All, since their links have no type to follow.
 func (g *Guard) sumEntries(m reflect.Value) (sum uint64) {
 	readable := reflect.New(m.Type())
 	if m.CanAddr() {
