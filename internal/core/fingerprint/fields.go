@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 )
 
 // Field is a field of a struct, with the number that it keeps from release to release.
@@ -37,25 +36,5 @@ func Fields(t reflect.Type) (fields []Field) {
 		}
 	}
 	add(t, nil)
-	return fields
-}
-
-type coveredField struct {
-	index  []int
-	number Sum
-}
-
-var covered sync.Map // of []coveredField, by reflect.Type
-
-func coveredFields(t reflect.Type) (fields []coveredField) {
-	if known, ok := covered.Load(t); ok {
-		return known.([]coveredField)
-	}
-	for _, f := range Fields(t) {
-		if f.Tag.Get("fingerprint") != "-" {
-			fields = append(fields, coveredField{f.Index, Sum(f.Number)})
-		}
-	}
-	covered.Store(t, fields)
 	return fields
 }

@@ -20,45 +20,13 @@ func mix(x Sum) Sum {
 }
 
 // Of covers the Fields at any depth, but for those tagged `fingerprint:"-"`.
-func Of(v any) Sum { return of(reflect.ValueOf(v)) }
-
-func of(v reflect.Value) (sum Sum) {
-	switch v.Kind() {
-	case reflect.Bool:
-		if v.Bool() {
-			return 1
-		}
-	case reflect.Int, reflect.Int8, reflect.Int16, reflect.Int32, reflect.Int64:
-		return Sum(v.Int())
-	case reflect.String:
-		return ofText(v.String())
-	case reflect.Pointer:
-		if !v.IsNil() {
-			return sum.Then(of(v.Elem()))
-		}
-	case reflect.Slice, reflect.Array:
-		if v.Type() == reflect.TypeFor[[]byte]() {
-			return ofText(v.Bytes())
-		}
-		for i := range v.Len() {
-			if item := of(v.Index(i)); item != 0 || v.Kind() == reflect.Slice {
-				sum += Sum(i).Then(item)
-			}
-		}
-	case reflect.Map:
-		for items := v.MapRange(); items.Next(); {
-			sum += of(items.Key()).Then(of(items.Value()))
-		}
-	case reflect.Struct:
-		for _, f := range coveredFields(v.Type()) {
-			if value := of(v.FieldByIndex(f.index)); value != 0 {
-				sum += f.number.Then(value)
-			}
-		}
-	default:
-		return Sum(v.Uint())
+func Of(v any) Sum {
+	value := reflect.ValueOf(v)
+	p := planFor(value.Type())
+	if p.kind == reflect.Pointer && !value.IsNil() { // which needs no copy
+		return Sum(0).Then(p.item.sum(value.UnsafePointer()))
 	}
-	return sum
+	return p.sumOfValue(value)
 }
 
 // ofText is FNV-1a, begun from the length.

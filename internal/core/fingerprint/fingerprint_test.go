@@ -51,3 +51,19 @@ func TestNoNameOfGoCounts(t *testing.T) {
 		t.Error("the fingerprints differ")
 	}
 }
+
+func TestAPointerAndASmallNumberCountAsAnyOther(t *testing.T) {
+	type narrow struct {
+		Small int16
+		Pair  [2]uint32
+		Next  *narrow
+	}
+	type wide struct {
+		Small int64
+		Pair  [2]uint64
+		Next  *wide
+	}
+	if Of(&narrow{-1, [2]uint32{0, 2}, &narrow{}}) != Sum(0).Then(Of(wide{-1, [2]uint64{0, 2}, &wide{}})) || Of((*wide)(nil)) != 0 {
+		t.Error("the fingerprints differ")
+	}
+}
