@@ -21,7 +21,7 @@ type renewals struct {
 
 type request struct {
 	host          id.Host
-	lane          int // that heard it
+	lane          int           // that heard it
 	came          time.Duration // on that lane's clock
 	from          route
 	token         id.Token
