@@ -2,6 +2,8 @@ package cow
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
 	"unsafe"
 )
@@ -20,7 +22,9 @@ type slot struct{ key, value uint16 }
 
 const (
 	// pageSize bounds a leaf of several entries. A write copies one, and the collector marks each.
-	pageSize  = 1024
+	pageSize = 1024 - headSize
+	// Each block has headSize bytes after its page and the spare ones, so that the head of any key can be read.
+	headSize  = 8
 	slotSize  = int(unsafe.Sizeof(slot{}))
 	emptySize = int(unsafe.Sizeof(page{})) + slotSize
 )
@@ -30,9 +34,9 @@ type pair struct{ key, value []byte }
 func (e pair) size() int { return slotSize + len(e.key) + len(e.value) }
 
 func allocatePage(g Generation, count, size int) *page {
-	block := slices.Grow([]uint64(nil), (size+7)/8) // which rounds up to what the allocator gives
+	block := slices.Grow([]uint64(nil), (size+headSize+7)/8) // which rounds up to what the allocator gives
 	p := (*page)(unsafe.Pointer(unsafe.SliceData(block)))
-	*p = page{g, uint32(size), uint16(count), uint16(8*cap(block) - size)}
+	*p = page{g, uint32(size), uint16(count), uint16(8*cap(block) - headSize - size)}
 	return p
 }
 
@@ -90,18 +94,37 @@ func (p *page) appendEntries(to []pair) []pair {
 	return to
 }
 
+// sought is a key with its head: its first eight bytes as a number, which settles most comparisons.
+type sought struct {
+	key  []byte
+	head uint64
+}
+
+func seek(key []byte) sought {
+	var head [headSize]byte
+	copy(head[:], key)
+	return sought{key, binary.BigEndian.Uint64(head[:])}
+}
+
 // search returns where a key is, or belongs.
-func (p *page) search(key []byte) (i int, found bool) {
-	b, slots := p.bytes(), p.slots()
+func (p *page) search(s sought) (i int, found bool) {
+	slots := p.slots()
 	for end := int(p.count); i < end; {
 		middle := int(uint(i+end) / 2)
-		switch order := bytes.Compare(b[slots[middle].key:slots[middle+1].key], key); {
-		case order < 0:
+		at, length := slots[middle].key, slots[middle+1].key-slots[middle].key
+		head := binary.BigEndian.Uint64((*[headSize]byte)(unsafe.Add(unsafe.Pointer(p), at))[:]) &^ (math.MaxUint64 >> (8 * length))
+		before := head < s.head
+		if head == s.head {
+			order := bytes.Compare(p.key(middle), s.key)
+			if order == 0 {
+				return middle, true
+			}
+			before = order < 0
+		}
+		if before {
 			i = middle + 1
-		case order > 0:
+		} else {
 			end = middle
-		default:
-			return middle, true
 		}
 	}
 	return i, false
@@ -110,12 +133,13 @@ func (p *page) search(key []byte) (i int, found bool) {
 // edit takes drop entries out of a page at an index, and puts add in. Each is 0 or 1.
 type edit struct {
 	at, drop, add int
-	pair
+	sought
+	value []byte
 }
 
 // sizeAfter is that of the page once it has the edit.
 func (p *page) sizeAfter(e *edit) int {
-	size := int(p.size) + e.add*e.size()
+	size := int(p.size) + e.add*pair{e.key, e.value}.size()
 	if e.drop > 0 {
 		size -= pair{p.key(e.at), p.value(e.at)}.size()
 	}

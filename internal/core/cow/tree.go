@@ -34,8 +34,8 @@ type branch struct {
 	children [branchSize]unsafe.Pointer
 }
 
-func (b *branch) childFor(key []byte) int {
-	i, found := b.bounds.search(key)
+func (b *branch) childFor(s sought) int {
+	i, found := b.bounds.search(s)
 	if found {
 		return i
 	}
@@ -50,12 +50,12 @@ func (t Tree) Get(key []byte) []byte {
 	if t.root == nil {
 		return nil
 	}
-	at := t.root
+	at, s := t.root, seek(key)
 	for range t.height {
 		b := (*branch)(at)
-		at = b.children[b.childFor(key)]
+		at = b.children[b.childFor(s)]
 	}
-	if i, found := (*page)(at).search(key); found {
+	if i, found := (*page)(at).search(s); found {
 		return (*page)(at).value(i)
 	}
 	return nil
@@ -80,7 +80,7 @@ func (t Tree) Scan(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 func (t Tree) scan(prefix, from []byte, yield func(key, value []byte) bool) bool {
 	if t.height > 0 {
 		b := (*branch)(t.root)
-		for _, child := range b.children[b.childFor(from):b.bounds.count] {
+		for _, child := range b.children[b.childFor(seek(from)):b.bounds.count] {
 			if !(Tree{child, t.height - 1}).scan(prefix, from, yield) {
 				return false
 			}
@@ -90,7 +90,7 @@ func (t Tree) scan(prefix, from []byte, yield func(key, value []byte) bool) bool
 	}
 	p, i := (*page)(t.root), 0
 	if len(from) > 0 {
-		i, _ = p.search(from)
+		i, _ = p.search(seek(from))
 	}
 	for ; i < int(p.count); i++ {
 		if key := p.key(i); !bytes.HasPrefix(key, prefix) || !yield(key, p.value(i)) {

@@ -204,3 +204,16 @@ func BenchmarkTree(b *testing.B) {
 		}
 	})
 }
+
+func TestPrefetchTakesTreesOfAnyHeight(t *testing.T) {
+	var probes []Probe
+	for _, count := range []int{0, 1, 100, 20_000} {
+		probes = append(probes, Probe{Tree: treeOf(Next(), count, 20), Key: numbered(count / 2)}, Probe{Tree: treeOf(Next(), count, 20), Key: numbered(count)})
+	}
+	Prefetch(probes)
+	for i, p := range probes {
+		if got, want := p.Tree.Get(p.Key) != nil, i%2 == 0 && i > 0; got != want || p.Tree.height != 0 {
+			t.Errorf("probe %d ends at a height of %d, and finds its key: %v", i, p.Tree.height, got)
+		}
+	}
+}

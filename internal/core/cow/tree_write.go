@@ -16,14 +16,14 @@ func (t *Tree) Set(g Generation, key, value []byte) {
 		t.root = unsafe.Pointer(newPage(g, []pair{{key, value}}))
 		return
 	}
-	t.write(g, &edit{add: 1, pair: pair{key, value}})
+	t.write(g, &edit{add: 1, sought: seek(key), value: value})
 }
 
 // Delete ignores a missing key.
 func (t *Tree) Delete(g Generation, key []byte) {
 	g.mustWrite()
 	if t.root != nil {
-		t.write(g, &edit{pair: pair{key: key}})
+		t.write(g, &edit{sought: seek(key)})
 	}
 }
 
@@ -54,7 +54,7 @@ func (t Tree) edited(g Generation, e *edit, last bool) (unsafe.Pointer, []child)
 		return editedLeaf(g, (*page)(t.root), e, last)
 	}
 	b := (*branch)(t.root)
-	i := b.childFor(e.key)
+	i := b.childFor(e.sought)
 	below := Tree{b.children[i], t.height - 1}
 	node, pieces := below.edited(g, e, last && i == int(b.bounds.count)-1)
 	if pieces != nil || node == nil {
@@ -76,7 +76,7 @@ func (t Tree) edited(g Generation, e *edit, last bool) (unsafe.Pointer, []child)
 
 func editedLeaf(g Generation, p *page, e *edit, last bool) (unsafe.Pointer, []child) {
 	var found bool
-	if e.at, found = p.search(e.key); found {
+	if e.at, found = p.search(e.sought); found {
 		e.drop = 1
 	}
 	size := p.sizeAfter(e)
@@ -88,9 +88,9 @@ func editedLeaf(g Generation, p *page, e *edit, last bool) (unsafe.Pointer, []ch
 	case size <= pageSize && p.size <= pageSize:
 		return unsafe.Pointer(p.with(g, e, size)), nil
 	case p.count == 1 && found:
-		return unsafe.Pointer(newPage(g, []pair{e.pair})), nil
+		return unsafe.Pointer(newPage(g, []pair{{e.key, e.value}})), nil
 	case e.at == int(p.count) && (last || p.count == 1): // Keys that come in order leave full leaves, and a large value stays where it is.
-		added := newPage(g, []pair{e.pair})
+		added := newPage(g, []pair{{e.key, e.value}})
 		return nil, []child{{node: unsafe.Pointer(p)}, {boundBetween(p.key(e.at-1), added.key(0)), unsafe.Pointer(added)}}
 	}
 	entries := p.appendEntries(make([]pair, 0, p.count+1))
