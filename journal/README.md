@@ -147,6 +147,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What a request costs](measurements/request-cost.md)
 - [Reviews of changed tests](measurements/reviews.md)
 - [Five times Kestrel, and faults on real machines](measurements/scale.md)
+- [Where a region's time goes](measurements/where-time-goes.md)
 - [A region, and 20,000 hosts, on separate machines](measurements/separate-machines.md) (partly superseded)
 - [Hosts that are short of CPU](measurements/starved-hosts.md)
 - [What a write costs](measurements/write-path.md) (partly superseded)

@@ -14,6 +14,7 @@ One machine of 32 cores left these open, since its hosts, controllers and driver
 8. Does a loaded region's first start, in which racks share their copies, end any session when its hosts have cores to spare?
 9. Did the work on garbage, the collector's pacing and the lanes since 68305568 bring `kestrel-x5` and `region` nearer their goals, on five controllers of 8 cores and 32 GB?
    Sets of machines differ twofold, so the old and new code must take turns on one set. Each of the two workloads gets a set of 26.
+10. Where does a change's time go in a whole `region`, before and after each large change of 0.6? One machine cannot run it with real hosts. [where-time-goes.md](where-time-goes.md) has the answers.
 
 ## The machines
 

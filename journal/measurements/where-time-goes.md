@@ -1,0 +1,58 @@
+# Where a region's time goes
+
+Each run is the whole `region`: 12,000 real packed hosts, 600,000 VMs, and each second 5,000 changes, 1,000 replaced VMs and 25,000 reads.
+The figures are of its first phase, 30 s at the steady rate, from `palisade-lab bench --time-spent` on [several machines](../../docs/lab.md#on-several-machines).
+`zone_rtt_ms` is taken out of the workload, since the machines' own network is slower than that.
+
+Hosts note when they take in one change in 128. A *wide* change reaches 100 hosts or more, and a *narrow* one fewer. Times count from when a change was due, and are the typical one and the slowest 1% (p50 / p99), in ms.
+The machines' shares are their kernels' own counters. Round trips are ICMP echoes from each controller to a machine of hosts, 25 a second, during the phases.
+
+## Before the redesign
+
+This is a3703609, with seed 20101, in one run. Five controllers, the driver and two readers had 8 cores each, and 25 machines of 7 cores held the hosts, in six processes each. All were virtual machines on shared hardware.
+
+| | wide | narrow |
+| --- | --- | --- |
+| **The limit** for a revocation; a swap | 29; 43 | 20; 25 |
+| **Confirmed** | **658 / 2,600** | **343 / 2,636** |
+| Committed, and at the first host | 54 / 709 | 65 / 724 |
+| At half of its hosts | 90 / 737 | 88 / 742 |
+| At 90% | 157 / 786 | 140 / 904 |
+| At the last | 393 / 1,876 | 180 / 1,097 |
+| A swap's floor: at the first host | 571 / 2,077 | 295 / 2,079 |
+| At half | 606 / 2,124 | 320 / 2,145 |
+| At 90% | 653 / 2,321 | 368 / 2,190 |
+| At the last | 1,007 / 2,847 | 403 / 2,221 |
+| From the last host to the client's answer | 185 / 1,433 | 109 / 1,851 |
+| Changes in the sample | 352 | 1,012 |
+
+| share of the cores' time | computing | sending and receiving | on disk | taken by neighbours | waiting | MB/s sent by each |
+| --- | --- | --- | --- | --- | --- | --- |
+| Controllers | 48% | 21% | 1% | 6% | 24% | 53 |
+| Hosts | 19% | 16% | 0% | 22% | 43% | 30 |
+| The driver | 30% | 26% | 0% | 23% | 21% | 10 |
+
+| what a change waited for, mean ms | the log's queue | its commit | the first barrier | the second |
+| --- | --- | --- | --- | --- |
+| All that ended within 1 s | 31 | 53 | 212 | 85 |
+| The slowest 1% of those | 772 | 80 | 397 | 150 |
+
+| why a wide change's last host was last | changes |
+| --- | --- |
+| A slower machine: its worker could not run for half of the tail | 325 |
+| Waiting for others: its whole rack was in the last tenth | 20 |
+| It came after its own rack, as when a datagram is lost | 7 |
+| More work: it also loaded a tenant | 0 |
+
+**How the limit is counted.** A confirmation that survives a failover needs eight crossings of the network: to the leader, two for the commit, to the hosts and back, two to commit the floor, and the answer. A swap needs two more, for its floor's round.
+Under load a round trip took 4.7 ms at the median, and a synced write 0.5 ms. That gives 20 and 25 ms. A wide round waits for the slowest of 25 machines, whose round trip took about 14 ms, which adds 9 ms to each round.
+The limit leaves out the relay in each rack, the voters' check of each result, and all computing. The product makes 15 and 24 crossings.
+
+**What it shows.** The typical change took 15 to 20 times the limit, for three reasons.
+
+1. **The controllers are busy.** Their machines were three quarters full. A change needed 54 ms to reach its first host, and 109 to 185 more from its last host to the client, where the network needs 10 for each. The slowest 1% queued for the log. So each request, command and report must cost less.
+2. **The tail is a slower machine.** From 90% to the last host took 236 ms. One machine, which lost three quarters of its busy time to neighbours, held the last host of 255 of the 352 wide changes. No design can move or repeat that work, since only that host can stop its own packets. The rig must choose its machines, and hosts must have less to do.
+3. **Rounds are slow to finish.** From the first host to 90% took 103 ms, against about 20 for the network and the spacing of racks. The hosts' machines lost 22% of their time to neighbours, so this run cannot tell the senders' share from theirs.
+
+Over all five phases, 4.5% of changes were refused. While the fleet loaded, 189 healthy hosts lost their leases, and 73 probes were lost in transit later. No packet was wrongly allowed, and no change was lost.
+The readers could not keep up on their machines, so the run has no figure for reads, and the controllers served fewer than they were due.
