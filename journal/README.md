@@ -109,6 +109,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Letting a swap take its allowance in advance](decisions/swaps-in-advance.md)
 - [A switch of disks is noted after it is decided, and before the new disk boots](decisions/switch-notes.md)
 - [Terraform: a replacement that is refused](decisions/terraform-replacements.md) (partly superseded)
+- [Terraform: finding the tainted resources of a plan](decisions/terraform-tainted.md)
 - [Terraform: one resource for one object](decisions/terraform-whole-objects.md)
 - [Terraform: what is a resource?](decisions/terraform.md) (partly superseded)
 - [Judging tokens on facts that hold](decisions/token-authority.md)

@@ -109,9 +109,7 @@ func (r *blocklistResource) MoveState(context.Context) []resource.StateMover {
 
 type blocklistResource struct{ managed[blocklist, *blocklist] }
 
-func newBlocklist() resource.Resource {
-	return &blocklistResource{managed[blocklist, *blocklist]{name: "blocklist"}}
-}
+func (r *blocklistResource) instance() resource.Resource { return new(*r) }
 
 func (*formerBlocks) create(context.Context, *call) error                { return errFormerType }
 func (*formerBlocks) update(context.Context, *call, *formerBlocks) error { return errFormerType }

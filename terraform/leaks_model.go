@@ -122,6 +122,10 @@ func (t *timeline) group(ref client.GroupID) client.GroupID {
 	return cmp.Or(t.ids[fold.Text(ref)], client.GroupID(fold.Text(ref)), unknownGroup)
 }
 
+func (t *timeline) vm(ref client.VMID) client.VMID {
+	return cmp.Or(t.vmIDs[fold.Text(ref)], client.VMID(fold.Text(ref)))
+}
+
 // mayBe reports whether two groups can be the same.
 func (t *timeline) mayBe(a, b client.GroupID) bool {
 	return a == b || (a == unknownGroup || b == unknownGroup) && (t.reading == asAny || t.start.nameOf[a]+t.start.nameOf[b] == "")
@@ -194,9 +198,9 @@ func (t *timeline) layVMs() map[client.VMID]int {
 		address, _ := ruletext.ParseCIDR(v.Address)
 		t.vms[v.ID], t.vmIDs[fold.Text(v.Name)] = &endpoint{name: "VM " + v.Name, address: address.Addr}, v.ID
 	}
-	// Terraform says nothing of a tainted VM. A new one's namesake must be that, unless a step of its own says what becomes of it.
+	// An unanswered create made its namesake, unless a step of its own says what becomes of that.
 	for i, s := range t.steps {
-		if namesake := t.vmIDs[cmp.Or(s.VM, &stepVM{}).Name]; namesake != "" && s.VM.ID == "" {
+		if namesake := t.vmIDs[cmp.Or(s.VM, &stepVM{}).Name]; namesake != "" && s.VM.Unanswered {
 			stepOf[namesake], t.vms[namesake].deleted = i, true
 		}
 	}
@@ -241,6 +245,11 @@ func (t *timeline) layMembers(stepOf map[client.VMID]int) {
 	for v, e := range t.vms {
 		var wanted []held[client.GroupID]
 		i, hasStep := stepOf[v]
+		if hasStep && t.steps[i].VM.Unanswered && e.address == 0 { // It may yet be made.
+			for _, g := range t.steps[i].VM.Groups {
+				start[v] = append(start[v], t.group(g))
+			}
+		}
 		ofLife := e.address == 0 || e.deleted
 		if hasStep && !e.deleted {
 			for _, g := range t.steps[i].VM.Groups {
@@ -270,8 +279,8 @@ func (t *timeline) layFloating() {
 		if move == nil {
 			continue
 		}
-		until[move.From] = condition{phase: beforeStep, step: i}
-		to := cmp.Or(t.vmIDs[fold.Text(move.To)], client.VMID(fold.Text(move.To)))
+		until[t.vm(move.From)] = condition{phase: beforeStep, step: i}
+		to := t.vm(move.To)
 		for v, e := range t.vms {
 			switch {
 			case move.To != "" && v == to, move.ToUnknown && v == move.From && e.made:
@@ -283,7 +292,7 @@ func (t *timeline) layFloating() {
 	}
 	for _, v := range t.start.vms {
 		var start []address
-		if v.FloatingAddress != "" {
+		if v.FloatingAddress != "" || until[v.ID].phase != always {
 			start = []address{{}}
 		}
 		for _, h := range lay(start, func(address) condition { return until[v.ID] }, wanted[v.ID]) {

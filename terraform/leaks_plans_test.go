@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 const unchecked = "cannot be checked in full for leaks"
@@ -43,6 +42,18 @@ func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
 		}},
 		"tainted rules": {pair + rules("r", "g.id", calls), "palisade_rules.r", map[string]string{
 			pair + rules("r", "g.id", hears): leaks, pair + rules("r", "g.id", calls): "",
+		}},
+		"tainted rules that pass to another group": {twoGroups + rules("r", "g.id", toAll), "palisade_rules.r", map[string]string{
+			twoGroups + rules("r", "h.id", hears): leaks, twoGroups + rules("r", "h.id", toAll): "",
+		}},
+		"a tainted VM": {groupWith("g", office) + vmWith("a", inG), "palisade_vm.a", map[string]string{
+			groupWith("g", world) + vmCalled("a", "b", noGroups): leaks, groupWith("g", world) + vmWith("a", noGroups): leaks, groupWith("g", office) + vmCalled("a", "b", inG): "",
+		}},
+		"a tainted address": {groupWith("g", office) + vmWith("a", inG) + db + floating("palisade_vm.a.id"), "palisade_floating_address.f", map[string]string{
+			groupWith("g", world) + vmWith("a", inG) + db + floating("palisade_vm.db.id"): leaks, groupWith("g", world) + vmWith("a", inG) + db + floating("palisade_vm.a.id"): "",
+		}},
+		"a new VM beside others that are not tainted": {groupWith("g", office) + vmWith("a", inG) + vmWith("b", inG), "", map[string]string{
+			groupWith("g", world) + vmWith("a", inG) + vmWith("b", inG) + db: "",
 		}},
 		"rules that swap their groups": {twoGroups + vmWith("c", inG) + rules("r", "g.id", toAll) + rules("s", "h.id", `"ingress udp/22 from h" = "", `+hears), "", map[string]string{
 			twoGroups + vmWith("c", inG) + rules("r", "h.id", "") + rules("s", "g.id", fromAll): leaks,
@@ -87,8 +98,13 @@ func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
 			}
 			for config, want := range c.after {
 				w.write(config)
-				if out := w.tofu("plan"); !strings.Contains(out, want) || want == "" && (strings.Contains(out, leaks) || strings.Contains(out, unchecked)) {
-					t.Errorf("for %s\nthe plan should warn %q, and is:\n%s", config, want, out)
+				for _, refresh := range []bool{true, false} {
+					if !refresh && c.taint == "" {
+						continue
+					}
+					if out := w.tofu("plan", fmt.Sprint("-refresh=", refresh)); !strings.Contains(out, want) || want == "" && (strings.Contains(out, leaks) || strings.Contains(out, unchecked)) {
+						t.Errorf("for %s\nthe plan should warn %q, and is:\n%s", config, want, out)
+					}
 				}
 			}
 		})
@@ -103,11 +119,16 @@ func TestATokenThatIsLimitedToGroupsCanPlanSeveralChanges(t *testing.T) {
 	}
 }
 
-// Terraform says nothing of a tainted VM, and its successor has another name.
-func TestKnownAPlanDoesNotWarnOfATaintedVMThatMeetsAWiderRule(t *testing.T) {
+// Such a resource is tainted, and its state has no id.
+func TestAPlanWarnsOfALeakThroughWhatAnUnansweredCreateMade(t *testing.T) {
+	const world, office = `"ingress udp/22 from 0.0.0.0/0" = ""`, `"ingress udp/22 from 192.0.2.0/24" = ""`
 	w := newWorkspace(t)
-	w.apply(groupWith("g", "") + vmWith("a", "groups = [palisade_group.g.id]"))
-	w.tofu("taint", "palisade_vm.a")
-	w.write(groupWith("g", `"`+openRule+`" = ""`) + vmCalled("a", "b", noGroups))
-	known.Issue(t, !strings.Contains(w.tofu("plan"), leaks))
+	w.apply(groupWith("g", office))
+	w.interrupter()(groupWith("g", office)+vmWith("a", "groups = [palisade_group.g.id]"), 1, false)
+	for _, successor := range []string{vmCalled("a", "b", noGroups), ""} {
+		w.write(groupWith("g", world) + successor)
+		if out := w.tofu("plan"); !strings.Contains(out, leaks) {
+			t.Errorf("with %q, the plan is:\n%s", successor, out)
+		}
+	}
 }

@@ -53,6 +53,8 @@ type stepVM struct {
 	Name          string
 	Groups        []client.GroupID
 	Made, Deleted bool `json:",omitempty"`
+	// Unanswered marks the destroy of a VM whose create got no answer. Its Groups are those that it was to have.
+	Unanswered bool `json:",omitempty"`
 }
 
 // stepFloating moves an address. Either VM may be none.
@@ -81,6 +83,13 @@ var (
 	_ stepper[formerBlocks]    = (*formerBlocks)(nil)
 )
 
+func stepsOf[M any](m, was *M, replaces string) []step {
+	if s, ok := any(m).(stepper[M]); ok {
+		return s.steps(was, replaces)
+	}
+	return nil
+}
+
 func (g *group) steps(was *group, _ string) []step {
 	if g == nil || was == nil || g.Name.IsUnknown() || g.Name.Equal(was.Name) {
 		return nil
@@ -92,8 +101,8 @@ func stepRules(lines types.Map) stepList[client.Rule] {
 	return stepList[client.Rule]{parseRules(lines), lines.IsUnknown()}
 }
 
-// steps has a second for a create. That may replace a tainted resource, or come first in any replacement, and then both sets are in force.
-func (s *ruleSet) steps(was *ruleSet, _ string) []step {
+// steps has a second for the create of a replacement. That may come first, and then both sets are in force.
+func (s *ruleSet) steps(was *ruleSet, replaces string) []step {
 	ofGroup := " of group " + cmp.Or(cmp.Or(s, was).Group.ValueString(), "(new)")
 	made := step{What: "the palisade_rules" + ofGroup}
 	if s != nil {
@@ -101,33 +110,44 @@ func (s *ruleSet) steps(was *ruleSet, _ string) []step {
 	}
 	switch {
 	case was != nil:
-		made.Resource, made.Emptied = "rules "+was.ID.ValueString()+was.SetID.ValueString(), []client.GroupID{client.GroupID(was.ID.ValueString())}
+		made.Resource, made.Emptied = "rules "+was.ID.ValueString()+was.SetID.ValueString(), []client.GroupID{was.plannedGroup()}
+		if was.isUnanswered() {
+			made.Emptied[0] = client.GroupID(was.Group.ValueString())
+		}
 		if s == nil {
 			made.What = "the destroy of " + made.What
 		}
-	case s.plannedGroup() != "":
-		return []step{made, {What: "the destroy of the former palisade_rules" + ofGroup, Emptied: []client.GroupID{s.plannedGroup()}}}
+	case replaces != "":
+		return []step{made, {What: "the destroy of the former palisade_rules" + ofGroup, Emptied: []client.GroupID{client.GroupID(replaces)}}}
 	}
 	return []step{made}
 }
 
 func (v *vm) steps(was *vm, replaces string) []step {
 	name := cmp.Or(v, was).Name.ValueString()
+	what := "the palisade_vm " + cmp.Or(name, "(new)")
 	made := &stepVM{ID: cmp.Or(cmp.Or(was, &vm{}).id(), client.VMID(replaces)), Name: fold.Text(name), Made: was == nil, Deleted: v == nil}
 	if v != nil {
 		if made.Groups = v.groups(); v.Groups.IsUnknown() {
 			made.Groups = []client.GroupID{""}
 		}
+	} else if what = "the destroy of " + what; was.isUnanswered() {
+		made.Unanswered, made.Groups = true, was.groups()
 	}
-	return []step{{What: "the palisade_vm " + cmp.Or(name, "(new)"), Resource: cmp.Or(string(made.ID), made.Name), VM: made}}
+	return []step{{What: what, Resource: cmp.Or(string(made.ID), made.Name), VM: made}}
 }
 
 func (f *floatingAddress) steps(was *floatingAddress, _ string) []step {
 	made := step{What: "the palisade_floating_address " + cmp.Or(cmp.Or(was, f).ID.ValueString(), "(new)"), Floating: new(stepFloating)}
 	if was != nil {
 		made.Resource, made.Floating.From = "address "+was.ID.ValueString(), client.VMID(was.VMID.ValueString())
+		if was.isUnanswered() {
+			made.Floating.From = client.VMID(was.VM.ValueString())
+		}
 	}
-	if f != nil {
+	if f == nil {
+		made.What = "the destroy of " + made.What
+	} else {
 		made.Floating.To, made.Floating.ToUnknown = client.VMID(f.VM.ValueString()), f.VM.IsUnknown()
 	}
 	return []step{made}

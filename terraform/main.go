@@ -17,6 +17,8 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/providerserver"
 	"github.com/hashicorp/terraform-plugin-framework/resource"
 	"github.com/hashicorp/terraform-plugin-framework/types"
+	"github.com/hashicorp/terraform-plugin-go/tfprotov6"
+	"github.com/hashicorp/terraform-plugin-go/tfprotov6/tf6server"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/release"
@@ -30,12 +32,13 @@ const address = "palisade.internal/palisade/palisade"
 const retryFor = 2 * time.Minute
 
 func main() {
-	if err := providerserver.Serve(context.Background(), func() provider.Provider { return palisade{} }, providerserver.ServeOpts{Address: address}); err != nil {
+	p := palisade{resourceTypes()}
+	if err := tf6server.Serve(address, func() tfprotov6.ProviderServer { return loadWatcher{providerserver.NewProtocol6(p)(), p.types} }); err != nil {
 		log.Fatal(err)
 	}
 }
 
-type palisade struct{}
+type palisade struct{ types map[string]resourceType }
 
 type settings struct {
 	Config types.String `tfsdk:"config"`
@@ -128,11 +131,22 @@ func (palisade) DataSources(context.Context) []func() datasource.DataSource {
 	return []func() datasource.DataSource{func() datasource.DataSource { return new(zones) }}
 }
 
-func (palisade) Resources(context.Context) []func() resource.Resource {
-	return []func() resource.Resource{
-		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
-		newResource[snapshot]("snapshot"),
-		newResource[vmLimits]("vm_limits"),
-		newResource[groupPolicy]("policy"), newBlocklist, newResource[formerBlocks]("blocks"),
+func (p palisade) Resources(context.Context) (all []func() resource.Resource) {
+	for _, t := range p.types {
+		all = append(all, t.instance)
 	}
+	return all
+}
+
+// resourceTypes are by their names in a configuration.
+func resourceTypes() map[string]resourceType {
+	byName := map[string]resourceType{}
+	for _, t := range []resourceType{
+		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
+		newResource[snapshot]("snapshot"), newResource[vmLimits]("vm_limits"),
+		newResource[groupPolicy]("policy"), &blocklistResource{*newResource[blocklist]("blocklist")}, newResource[formerBlocks]("blocks"),
+	} {
+		byName[t.typeName()] = t
+	}
+	return byName
 }

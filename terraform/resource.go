@@ -15,6 +15,7 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringplanmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/tfsdk"
 	"github.com/hashicorp/terraform-plugin-framework/types"
+	"github.com/hashicorp/terraform-plugin-go/tfprotov6"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
@@ -113,14 +114,27 @@ func (p *planning) replaceIf(differs bool, attribute string) {
 type managed[M any, P model[M]] struct {
 	name string
 	*connection
+	unplanned *unplanned
 }
 
-func newResource[M any, P model[M]](name string) func() resource.Resource {
-	return func() resource.Resource { return &managed[M, P]{name: name} }
+// resourceType is a managed model.
+type resourceType interface {
+	typeName() string
+	// instance is for one call, which configures it.
+	instance() resource.Resource
+	noteLoaded(context.Context, *tfprotov6.DynamicValue) error
 }
 
-func (r *managed[M, P]) Metadata(_ context.Context, in resource.MetadataRequest, out *resource.MetadataResponse) {
-	out.TypeName = in.ProviderTypeName + "_" + r.name
+func newResource[M any, P model[M]](name string) *managed[M, P] {
+	return &managed[M, P]{name: name, unplanned: new(unplanned)}
+}
+
+func (r *managed[M, P]) instance() resource.Resource { return new(*r) }
+
+func (r *managed[M, P]) typeName() string { return "palisade_" + r.name }
+
+func (r *managed[M, P]) Metadata(_ context.Context, _ resource.MetadataRequest, out *resource.MetadataResponse) {
+	out.TypeName = r.typeName()
 }
 
 func (r *managed[M, P]) Schema(_ context.Context, _ resource.SchemaRequest, out *resource.SchemaResponse) {
@@ -146,6 +160,7 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		was = new(M)
 		// A destroy that failed has left its note in the state.
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
+		r.unplanned.remove(stepsOf(nil, was, ""))
 	}
 	if was != nil && r.isNeverReplaced() && privateText(ctx, in.Private, unansweredKey, &out.Diagnostics) != "" {
 		out.Diagnostics.AddError("This resource's last change got no answer", "Only a refresh can tell what it did, so leave out -refresh=false.")
@@ -193,10 +208,15 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 
 // planStep follows the plan of any change. For a destroy, m is nil.
 func (r *managed[M, P]) planStep(ctx context.Context, c *call, m, was *M, replaces string) {
-	if s, ok := any(m).(stepper[M]); ok && !c.diagnostics.HasError() {
-		for _, each := range s.steps(was, replaces) {
-			report(c.diagnostics, "Cannot plan palisade_"+r.name, warnOfLeak(ctx, c, each))
-		}
+	if c.diagnostics.HasError() {
+		return
+	}
+	steps := stepsOf(m, was, replaces)
+	if was == nil && replaces == "" {
+		steps = append(steps, r.unplanned.takeTainted(ctx)...)
+	}
+	for _, each := range steps {
+		report(c.diagnostics, "Cannot plan palisade_"+r.name, warnOfLeak(ctx, c, each))
 	}
 }
 
@@ -221,7 +241,11 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *resource.ReadResponse) {
 	var m M
 	out.Diagnostics = r.load(ctx, in.State, out.Private, &m)
-	if out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
+	if out.Diagnostics.HasError() {
+		return
+	}
+	if P(&m).shared().isUnanswered() {
+		r.unplanned.add(stepsOf(nil, &m, ""))
 		return
 	}
 	err := P(&m).read(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics})
@@ -236,6 +260,7 @@ func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *
 		out.State.RemoveResource(ctx)
 	default:
 		out.Diagnostics.Append(out.State.Set(ctx, &m)...)
+		r.unplanned.add(stepsOf(nil, &m, ""))
 	}
 }
 
@@ -286,6 +311,7 @@ func privateText(ctx context.Context, private privateState, key string, diagnost
 // It settles an unanswered change, which could otherwise arrive after all that this run does, and undo it.
 func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private privateState, m P) diag.Diagnostics {
 	diagnostics := state.Get(ctx, m)
+	r.unplanned.remove(stepsOf(nil, (*M)(m), ""))
 	diagnostics.Append(migrateTenant(ctx, m.shared(), private)...)
 	tenant := m.shared().Tenant.ValueString()
 	if tenant != "" && tenant != r.tenant {

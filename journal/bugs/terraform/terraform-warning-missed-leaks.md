@@ -17,6 +17,6 @@
 **Unknown ids.** Reading each as any group would warn whenever a VM moves to a new group by id, which is the common case and cannot leak. Reading each as a new group misses leaks. A provider cannot tell the two apart.
 So the search runs under both readings, and a leak that only the worse one has gets a milder warning, which says what to check.
 
-**Open.** `terraform-tainted-unwarned`. A create is taken to replace its namesake VM, or its group's rules. If a tainted resource's successor is for another object, the plan has no trace of the old one.
+**Tainted resources** were left open at first, as `terraform-tainted-unwarned`. [The provider now finds them](../../decisions/terraform-tainted.md).
 
 **Test.** `TestAPlanWarnsOfEachKindOfLeak`.
