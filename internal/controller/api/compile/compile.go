@@ -102,9 +102,9 @@ func (c *Compiler) Compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	case e.SetBlocks != nil:
 		out.SetBlocks, err = Blocks(e.SetBlocks, true)
 	case e.AddMember != nil:
-		out.AddMember = &state.Member{Group: view.GroupRef(e.AddMember.Group), VM: view.VmRef(e.AddMember.VM)}
+		out.AddMember = &state.Member{Group: view.GroupRef(e.AddMember.Group), VM: view.VMRef(e.AddMember.VM)}
 	case e.RemoveMember != nil:
-		out.RemoveMember = &state.Member{Group: view.GroupRef(e.RemoveMember.Group), VM: view.VmRef(e.RemoveMember.VM)}
+		out.RemoveMember = &state.Member{Group: view.GroupRef(e.RemoveMember.Group), VM: view.VMRef(e.RemoveMember.VM)}
 	case e.Quarantine != nil:
 		out.Cut = &state.Cut{Reason: e.Quarantine.Reason}
 		out.Cut.VM, err = compileTarget(e.Quarantine.QuarantineTarget)
@@ -141,25 +141,25 @@ func (c *Compiler) compileVMEdit(e *client.Edit, out *state.Edit) (err error) {
 			*out.UpdateVM.Spread, err = compileSpread("spread.over", *e.UpdateVM.Spread)
 		}
 	case e.MoveVM != nil:
-		out.MoveVM = &state.MoveVM{VM: view.VmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
+		out.MoveVM = &state.MoveVM{VM: view.VMRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
 		out.MoveVM.Host, err = c.Host(e.MoveVM.Host)
 	case e.LimitVM != nil:
-		out.LimitVM = &state.LimitVM{VM: view.VmRef(e.LimitVM.VM), Limits: Limits(e.LimitVM.LimitsPatch), Mark: e.LimitVM.Mark}
+		out.LimitVM = &state.LimitVM{VM: view.VMRef(e.LimitVM.VM), Limits: Limits(e.LimitVM.LimitsPatch), Mark: e.LimitVM.Mark}
 		out.IfVersion, err = view.ParseETag(view.WithoutVMMark(e.LimitVM.IfMatch))
 	case e.StartVM != "":
-		out.StartVM = new(view.VmRef(e.StartVM))
+		out.StartVM = new(view.VMRef(e.StartVM))
 	case e.StopVM != "":
-		out.StopVM = new(view.VmRef(e.StopVM))
+		out.StopVM = new(view.VMRef(e.StopVM))
 	case e.RebootVM != "":
-		out.RebootVM = new(view.VmRef(e.RebootVM))
+		out.RebootVM = new(view.VMRef(e.RebootVM))
 	case e.ResetDisk != "":
-		out.ResetDisk = new(view.VmRef(e.ResetDisk))
+		out.ResetDisk = new(view.VMRef(e.ResetDisk))
 	case e.RescueVM != nil:
 		out.RescueVM, err = c.compileRescue(e.RescueVM)
 	case e.UnrescueVM != "":
-		out.UnrescueVM = new(view.VmRef(e.UnrescueVM))
+		out.UnrescueVM = new(view.VMRef(e.UnrescueVM))
 	case e.DeleteVM != "":
-		out.DeleteVM = new(view.VmRef(e.DeleteVM))
+		out.DeleteVM = new(view.VMRef(e.DeleteVM))
 	}
 	return err
 }
@@ -169,7 +169,7 @@ func compileAddressEdit(e *client.Edit, out *state.Edit) (err error) {
 	case e.TakeAddress != nil:
 		out.Take, err = compileTake(e.TakeAddress)
 	case e.AttachAddress != nil:
-		out.Attach = &state.Attach{VM: view.VmRef(e.AttachAddress.VM)}
+		out.Attach = &state.Attach{VM: view.VMRef(e.AttachAddress.VM)}
 		out.Attach.Addr, err = view.ParseAddr(e.AttachAddress.Address)
 	case e.DetachAddress != "":
 		out.Detach = new(policy.Addr)
@@ -250,7 +250,7 @@ func compileVM(v *client.VMSpec) *state.CreateVM {
 }
 
 func compileVMUpdate(u *client.UpdateVM) *state.UpdateVM {
-	out := &state.UpdateVM{VM: view.VmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB, Zone: u.RequiredZone}
+	out := &state.UpdateVM{VM: view.VMRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB, Zone: u.RequiredZone}
 	if u.Groups != nil {
 		out.Groups = new(view.GroupRefs(*u.Groups))
 	}

@@ -11,7 +11,7 @@ import (
 func compileTake(spec *client.FloatingSpec) (*state.Take, error) {
 	out := new(state.Take)
 	if spec.VM != "" {
-		out.VM = new(view.VmRef(spec.VM))
+		out.VM = new(view.VMRef(spec.VM))
 	}
 	if spec.Pool != "" {
 		prefix, err := ruletext.ParseCIDR(spec.Pool)

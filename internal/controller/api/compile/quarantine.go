@@ -15,5 +15,5 @@ func compileTarget(t client.QuarantineTarget) (*state.VMRef, error) {
 	case t.WholeTenant:
 		return nil, nil
 	}
-	return new(view.VmRef(t.VM)), nil
+	return new(view.VMRef(t.VM)), nil
 }

@@ -9,5 +9,5 @@ import (
 func (c *Compiler) compileRescue(r *client.RescueVM) (*state.RescueVM, error) {
 	seed := &state.CreateVM{SSHKeys: r.SSHKeys, UserData: r.UserData}
 	err := c.seeds.clean(seed)
-	return &state.RescueVM{VM: view.VmRef(r.VM), Image: string(r.Image), SSHKeys: seed.SSHKeys, UserData: seed.UserData, AttachAtBoot: r.AttachAtBoot}, err
+	return &state.RescueVM{VM: view.VMRef(r.VM), Image: string(r.Image), SSHKeys: seed.SSHKeys, UserData: seed.UserData, AttachAtBoot: r.AttachAtBoot}, err
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-func (s routes) drops(ctx context.Context, in *view.VmRead) (*frame.Reply[client.Drops], error) {
+func (s routes) drops(ctx context.Context, in *view.VMRead) (*frame.Reply[client.Drops], error) {
 	found, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (*state.VM, error) { return view.FindVM(c, st, in.VM) })
 	if err != nil {
 		return nil, err

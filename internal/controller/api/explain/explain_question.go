@@ -26,7 +26,7 @@ func findEnd(c *frame.Caller, st *state.State, field, ref string) (end, error) {
 	if addr, err := netip.ParseAddr(strings.TrimSpace(ref)); err == nil && addr.Is4() {
 		return end{vm: st.VMAt(c.Tenant, policy.AddrFrom(addr)), addr: policy.AddrFrom(addr)}, nil
 	}
-	v := st.VM(c.Tenant, view.VmRef(ref))
+	v := st.VM(c.Tenant, view.VMRef(ref))
 	if v == nil {
 		return end{}, frame.Fail(client.CodeNotFound, field, "there is no VM %.80q: give a VM's name or id, or an IPv4 address", ref)
 	}

@@ -178,7 +178,7 @@ type excerpt struct {
 func (e *excerpt) addEnd(ctx context.Context, field, ref string) (end, error) {
 	parsed, err := netip.ParseAddr(strings.TrimSpace(ref))
 	if err != nil || !parsed.Is4() {
-		v := e.past.VM(ctx, e.Tenant.ID, view.VmRef(ref))
+		v := e.past.VM(ctx, e.Tenant.ID, view.VMRef(ref))
 		if v == nil {
 			return end{}, frame.Fail(client.CodeNotFound, field, "there was no VM %.80q then: give a VM's name or id, or an IPv4 address", ref)
 		}

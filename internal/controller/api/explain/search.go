@@ -104,7 +104,7 @@ func (q *search) inFleet(st *state.State) {
 }
 
 func (q *search) inTenant(st *state.State, t state.Tenant) {
-	v := st.VM(t.ID, view.VmRef(q.text))
+	v := st.VM(t.ID, view.VMRef(q.text))
 	if holder := st.Holder(q.addr); holder != nil && holder.Tenant == t.ID {
 		v = holder
 	} else if f := st.FindFloating(q.addr); f != nil && f.Tenant == t.ID {

@@ -72,7 +72,7 @@ func (s routes) hostRoutes() {
 		}) (*frame.Reply[client.Page[client.VM]], error) {
 			return frame.ShowVMs(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.VM], error) {
 				h, err := view.FindHost(st, in.Host)
-				return view.VmPage(c, st, in.Lists(st).HostVMs(h.ID, in.Last, in.Limit)), err
+				return view.VMPage(c, st, in.Lists(st).HostVMs(h.ID, in.Last, in.Limit)), err
 			})
 		})
 

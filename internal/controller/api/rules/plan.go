@@ -173,7 +173,7 @@ func (p *plan) locate(refusal *state.Error) *client.Error {
 
 // describe words what the dry run of the plan's change did.
 func (p *plan) describe(tried trial) client.Plan {
-	out := client.Plan{ETag: view.Etag(p.current.version), Edits: len(p.change.Edits), Creates: []string{}, Deletes: []string{}, Opens: []client.Access{}, Closes: []client.Access{}}
+	out := client.Plan{ETag: view.ETag(p.current.version), Edits: len(p.change.Edits), Creates: []string{}, Deletes: []string{}, Opens: []client.Access{}, Closes: []client.Access{}}
 	words, spare := newPreviewer(tried.on, p.change.Tenant, tried.Preview), spareParts
 	order := func(d state.Diff[state.Group]) string { // by name, and deleted groups last
 		return fmt.Sprint(d.After == nil, fold.Text(cmp.Or(d.After, d.Before).Name))

@@ -91,7 +91,7 @@ func (s routes) exportPolicy(ctx context.Context, _ *frame.InTenant) (*view.Tagg
 		file = policyfile.Format(groups, blocks...)
 		return nil
 	})
-	return &view.Tagged[client.Policy]{ETag: view.Etag(p.version), Body: client.Policy{File: file, ETag: view.Etag(p.version)}}, err
+	return &view.Tagged[client.Policy]{ETag: view.ETag(p.version), Body: client.Policy{File: file, ETag: view.ETag(p.version)}}, err
 }
 
 func (s routes) parsePolicy(ctx context.Context, text string) (file *policyfile.File, _ error) {

@@ -72,7 +72,7 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		before.compareExposure(d.Before, d.After)
 	}
 	out := client.Preview{
-		ETag: view.Etag(owner.PolicyVersion), Opens: firstLines(after.only), Closes: firstLines(before.only), Blocks: []string{}, Unblocks: []string{},
+		ETag: view.ETag(owner.PolicyVersion), Opens: firstLines(after.only), Closes: firstLines(before.only), Blocks: []string{}, Unblocks: []string{},
 		Quarantines: firstLines(after.quarantines), Lifts: firstLines(before.quarantines),
 		Attaches: firstLines(after.addresses), Detaches: firstLines(before.addresses),
 		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,

@@ -133,7 +133,7 @@ func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 	q, u := &t.Quotas, t.Usage
 	return client.Tenant{
 		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: st.Calendar().Date(t.Created).Time(), Quarantines: view.PresentQuarantines(st, t.ID, nil),
-		Suspension: view.PresentSuspension(st, &t), QuotaETag: view.Etag(quotaTag(t.Quotas)),
+		Suspension: view.PresentSuspension(st, &t), QuotaETag: view.ETag(quotaTag(t.Quotas)),
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,

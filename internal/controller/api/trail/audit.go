@@ -248,7 +248,7 @@ func (f *filter) shows(r *state.Record) bool {
 }
 
 func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {
-	c, group, vm := frame.CallerOf(ctx), view.GroupRef(groupText), view.VmRef(vmText)
+	c, group, vm := frame.CallerOf(ctx), view.GroupRef(groupText), view.VMRef(vmText)
 	var exists bool
 	s.Backend.Peek(func(st *state.State) {
 		var t state.Tenant

@@ -9,12 +9,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-func Etag(v id.Version) string { return `"` + strconv.FormatUint(uint64(v), 10) + `"` }
+func ETag(v id.Version) string { return `"` + strconv.FormatUint(uint64(v), 10) + `"` }
 
 // vmMark tells a VM's etag from a group's, since a membership's routes take either.
 const vmMark = "vm-"
 
-func vmETag(v id.Version) string { return `"` + vmMark + Etag(v)[1:] }
+func vmETag(v id.Version) string { return `"` + vmMark + ETag(v)[1:] }
 
 func WithoutVMMark(tag string) string { return strings.Replace(tag, vmMark, "", 1) }
 

@@ -22,7 +22,7 @@ func GroupRef[T ~string](ref T) state.GroupRef {
 	return state.GroupRef{Name: fold.Text(ref)}
 }
 
-func VmRef[T ~string](ref T) state.VMRef {
+func VMRef[T ~string](ref T) state.VMRef {
 	if v, ok := id.ParseVM(string(ref)); ok {
 		return state.VMRef{ID: v}
 	}

@@ -13,19 +13,19 @@ type InVM struct {
 	VM client.VMID `path:"vm" doc:"An id or a name."`
 }
 
-type VmRead struct {
+type VMRead struct {
 	frame.InTenant
 	InVM
 }
 
 func FindVM(c *frame.Caller, st *state.State, ref client.VMID) (*state.VM, error) {
-	if v := st.VM(c.Tenant, VmRef(ref)); v != nil {
+	if v := st.VM(c.Tenant, VMRef(ref)); v != nil {
 		return v, nil
 	}
 	return nil, frame.Missing("VM", string(ref))
 }
 
-func VmPage(c *frame.Caller, st *state.State, p state.Page[*state.VM]) client.Page[client.VM] {
+func VMPage(c *frame.Caller, st *state.State, p state.Page[*state.VM]) client.Page[client.VM] {
 	return frame.Page(c, st, p, func(v *state.VM) client.VM { return VM(c, st, v) })
 }
 

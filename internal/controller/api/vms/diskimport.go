@@ -77,7 +77,7 @@ func (s routes) importFile(ctx context.Context, in *diskUpload) (*frame.Reply[cl
 	if _, _, err := in.Hold(); err != nil {
 		return nil, err
 	}
-	i := &importing{Caller: c, edit: &state.ImportDisk{VM: view.VmRef(in.VM), Upload: upload}, upload: bulk.UploadRequest{Upload: upload, Tenant: c.Tenant}}
+	i := &importing{Caller: c, edit: &state.ImportDisk{VM: view.VMRef(in.VM), Upload: upload}, upload: bulk.UploadRequest{Upload: upload, Tenant: c.Tenant}}
 	var answered bool
 	err := s.Read(ctx, func(st *state.State) error {
 		answered = c.Attempt != nil && st.Answered(c.Token, c.Attempt.Key)
@@ -196,7 +196,7 @@ func (s routes) importKeptDisk(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	return commitImport(ctx, s.Server, &in.Editing, &state.ImportDisk{VM: view.VmRef(in.VM), Kept: disk})
+	return commitImport(ctx, s.Server, &in.Editing, &state.ImportDisk{VM: view.VMRef(in.VM), Kept: disk})
 }
 
 func importChange(c *frame.Caller, in *edits.Editing, edit *state.ImportDisk) (*state.Change, error) {

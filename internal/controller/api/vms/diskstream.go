@@ -70,7 +70,7 @@ func hostRefusal(c *frame.Caller, err error) *client.Error {
 	return frame.Fail(client.CodeHostUnreachable, "", "the disk's host could not serve the request, and the controller's log says why")
 }
 
-func (s routes) exportDisk(ctx context.Context, in *view.VmRead) (*huma.StreamResponse, error) {
+func (s routes) exportDisk(ctx context.Context, in *view.VMRead) (*huma.StreamResponse, error) {
 	return s.export(ctx, func(st *state.State, c *frame.Caller) (*state.Disk, error) {
 		v, err := view.FindVM(c, st, in.VM)
 		if err != nil {

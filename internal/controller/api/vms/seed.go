@@ -15,7 +15,7 @@ import (
 
 func (s routes) seedRoutes() {
 	frame.Route(s.Server, frame.Op("get-seed-digests", "GET "+frame.TenantPath+"/vms/{vm}/seed-digests", frame.Members, "Read the digests of a VM's SSH keys and user data"),
-		func(ctx context.Context, in *view.VmRead) (*frame.Reply[client.SeedDigests], error) {
+		func(ctx context.Context, in *view.VMRead) (*frame.Reply[client.SeedDigests], error) {
 			return s.digestSeed(ctx, func(st *state.State, c *frame.Caller) (client.Seed, error) {
 				v, err := view.FindVM(c, st, in.VM)
 				if err != nil {

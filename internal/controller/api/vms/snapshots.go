@@ -57,7 +57,7 @@ func (s routes) listSnapshots(ctx context.Context, in *struct {
 	VM client.VMID `query:"vm" maxLength:"100" doc:"Only those of this VM. A name also matches those of the VMs that had it then."`
 }) (*frame.Reply[client.Page[client.Snapshot]], error) {
 	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Snapshot], error) {
-		of := view.VmRef(in.VM)
+		of := view.VMRef(in.VM)
 		if v := st.VM(c.Tenant, of); v != nil {
 			of.ID = v.ID
 		}
@@ -82,7 +82,7 @@ func (s routes) createSnapshot(ctx context.Context, in *struct {
 	frame.Keyed
 	Body client.SnapshotSpec
 }) (*frame.Reply[client.Snapshot], error) {
-	return s.writeSnapshot(ctx, &state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: frame.CallerOf(ctx).Tenant, VM: view.VmRef(in.Body.VM), Name: in.Body.Name}})
+	return s.writeSnapshot(ctx, &state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: frame.CallerOf(ctx).Tenant, VM: view.VMRef(in.Body.VM), Name: in.Body.Name}})
 }
 
 func (s routes) deleteSnapshot(ctx context.Context, in *struct {
@@ -116,7 +116,7 @@ func (s routes) restoreVM(ctx context.Context, in *struct {
 	if in.Body.Snapshot == "" {
 		return nil, frame.Fail(client.CodeInvalid, "snapshot", "name the snapshot to restore")
 	}
-	return commitImport(ctx, s.Server, &in.Editing, &state.ImportDisk{VM: view.VmRef(in.VM), Snapshot: compile.SnapshotRef(in.Body.Snapshot)})
+	return commitImport(ctx, s.Server, &in.Editing, &state.ImportDisk{VM: view.VMRef(in.VM), Snapshot: compile.SnapshotRef(in.Body.Snapshot)})
 }
 
 func (s routes) getRepository(ctx context.Context, _ *struct{}) (*frame.Reply[client.Repository], error) {

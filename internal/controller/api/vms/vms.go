@@ -80,7 +80,7 @@ func (s routes) listVMs(ctx context.Context, in *struct {
 	zone, spreadGroup := fold.Text(in.Zone), fold.Text(in.SpreadGroup)
 	return frame.ShowVMs(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.VM], error) {
 		if len(labels) == 0 && in.State == "" && zone == "" && spreadGroup == "" {
-			return view.VmPage(c, st, in.Lists(st).VMs(c.Tenant, in.Last, in.Limit, nil)), c.Continues(st, &in.Paged)
+			return view.VMPage(c, st, in.Lists(st).VMs(c.Tenant, in.Last, in.Limit, nil)), c.Continues(st, &in.Paged)
 		}
 		keep := func(v *state.VM) bool {
 			if !labels.keeps(v) || zone != "" && zone != st.ZoneOf(v) || spreadGroup != "" && spreadGroup != v.Spread.Group {
@@ -92,7 +92,7 @@ func (s routes) listVMs(ctx context.Context, in *struct {
 			return string(c.See(st, v).Status) == in.State
 		}
 		if in.Order != "" {
-			return view.VmPage(c, st, st.Natural().VMs(c.Tenant, in.Last, in.Limit, keep)), nil
+			return view.VMPage(c, st, st.Natural().VMs(c.Tenant, in.Last, in.Limit, keep)), nil
 		}
 		// The filter looks at one full page of VMs at most, however few match, so a request costs the same in any tenant.
 		scanned := st.VMs(c.Tenant, in.Last, client.MaxPage, nil)
@@ -106,7 +106,7 @@ func (s routes) listVMs(ctx context.Context, in *struct {
 				found.Items = append(found.Items, v)
 			}
 		}
-		return view.VmPage(c, st, found), c.Continues(st, &in.Paged)
+		return view.VMPage(c, st, found), c.Continues(st, &in.Paged)
 	})
 }
 
@@ -119,7 +119,7 @@ func (s routes) listFailedVMs(ctx context.Context, in *frame.OrderedList) (*fram
 	})
 }
 
-func (s routes) getVM(ctx context.Context, in *view.VmRead) (*view.Tagged[client.VM], error) {
+func (s routes) getVM(ctx context.Context, in *view.VMRead) (*view.Tagged[client.VM], error) {
 	out, err := frame.ShowVMs(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.VM, error) {
 		v, err := view.FindVM(c, st, in.VM)
 		if err != nil {
@@ -130,7 +130,7 @@ func (s routes) getVM(ctx context.Context, in *view.VmRead) (*view.Tagged[client
 	return &view.Tagged[client.VM]{ETag: out.Body.ETag, Body: out.Body}, err
 }
 
-func (s routes) consoleLog(ctx context.Context, in *view.VmRead) (*frame.Reply[client.ConsoleLog], error) {
+func (s routes) consoleLog(ctx context.Context, in *view.VMRead) (*frame.Reply[client.ConsoleLog], error) {
 	found, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (*state.VM, error) { return view.FindVM(c, st, in.VM) })
 	if err != nil {
 		return nil, err
