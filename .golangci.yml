@@ -78,6 +78,31 @@ linters:
           deny:
             - pkg: github.com/palisade-cloud/palisade/
               desc: the state machine imports only core
+        # The compiler keeps each layer of the state from those after it, which import it. These rules add what it cannot know.
+        state-reads:
+          list-mode: lax
+          files: ["**/internal/controller/state/place/*.go", "**/internal/controller/state/change/*.go", "!$test"]
+          deny:
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/receipt, desc: see the layers in package state}
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/save, desc: see the layers in package state}
+        state-writes:
+          list-mode: lax
+          files: ["**/internal/controller/state/apply/*.go", "!$test"]
+          deny:
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/save, desc: see the layers in package state}
+        state-saves:
+          list-mode: lax
+          files: ["**/internal/controller/state/save/*.go", "!$test"]
+          deny:
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/place, desc: see the layers in package state}
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/change, desc: see the layers in package state}
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/apply, desc: see the layers in package state}
+        state-is-private:
+          list-mode: lax
+          files: ["$all", "!**/internal/controller/state/**", "!$test"]
+          deny:
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/receipt, desc: only the state machine knows its receipts}
+            - {pkg: github.com/palisade-cloud/palisade/internal/controller/state/place, desc: only the state machine places VMs}
         cli:
           list-mode: lax
           files: ["**/internal/cli/**", "!**/internal/cli/daemon/**", "!$test"]
@@ -109,6 +134,8 @@ linters:
           files:
             - "**/internal/core/**"
             - "**/internal/controller/state/**"
+            - "**/internal/controller/importer/**"
+            - "!**/importer/bridgetest/**"
             - "**/internal/controller/clock/**"
             - "**/internal/controller/replica/**"
             - "**/internal/controller/scheduler/**"
@@ -132,6 +159,9 @@ linters:
           msg: pure code is given the time
         - pattern: ^rand\.(N|Int\w*|Uint\w*|Float\w*|Perm|Shuffle)$
           msg: pure code is given its source of randomness
+        - pattern: ^store\.Txn$
+          pkg: /internal/controller/state/store$
+          msg: only apply and save write to the state
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -140,7 +170,11 @@ linters:
       - std-error-handling # unchecked Close, Flush and printing
     rules:
       - linters: [forbidigo]
-        path-except: internal/(core|controller/state|controller/clock|controller/replica|controller/scheduler|controller/consensus/core|host/agent/core)/
+        text: only apply and save
+        path: internal/controller/state/(store/|apply/|save/|live\.go)
+      - linters: [forbidigo]
+        text: pure code
+        path-except: internal/(core|controller/state|controller/importer|controller/clock|controller/replica|controller/scheduler|controller/consensus/core|host/agent/core)/
       - linters: [forbidigo]
         path: _test\.go$
 

@@ -67,7 +67,7 @@ func (c *controller) Sighting(s rollout.SessionRef) rollout.Sighting {
 
 // Snapshot is replica.Replica.Snapshot, with the state that it captured.
 func (c *controller) Snapshot() (of *state.State, write func(io.Writer) error) {
-	c.replica.View(func(s *state.State) { of, write = s.Freeze(), s.Snapshot() })
+	c.replica.View(func(s *state.Live) { of, write = s.Freeze(), s.Snapshot() })
 	return of, write
 }
 

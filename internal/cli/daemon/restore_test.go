@@ -21,7 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
-func smallCluster(at revision.Number) (_ *state.State, tenant id.Tenant) {
+func smallCluster(at revision.Number) (_ *state.Live, tenant id.Tenant) {
 	s := state.New()
 	operator := s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: at}}).Token
 	s.Apply(&state.Command{Actor: operator, EnrolHost: &state.EnrolHost{Name: "host-1", Capacity: state.Size{CPUs: 1, MemoryMiB: 1}}})

@@ -177,7 +177,7 @@ func TestAStaleReplicaJudgesTokensByTheLog(t *testing.T) {
 	if err := c.Operator.RevokeToken(ctx, old.Token.ID); err != nil {
 		t.Fatal(err)
 	}
-	stale := apitest.Faults{Stale: must(state.Load(&saved))}
+	stale := apitest.Faults{Stale: must(state.Load(&saved)).View}
 	for _, try := range []func(){
 		func() { must(fresh.Get(ctx)) },
 		func() { must(c.Operator.Tenant("fresh").Get(ctx)) },
@@ -192,7 +192,7 @@ func TestAStaleReplicaJudgesTokensByTheLog(t *testing.T) {
 // unborn is a controller whose log works, but does not yet hold the cluster's first command.
 type unborn struct{ api.Backend }
 
-func (unborn) Peek(f func(*state.State)) { f(state.New()) }
+func (unborn) Peek(f func(*state.State)) { f(state.New().View) }
 
 func (u unborn) Read(_ context.Context, f func(*state.State)) error {
 	u.Peek(f)

@@ -29,7 +29,7 @@ type lagging struct {
 func (l lagging) Submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
 	result, err := l.Backend.Submit(ctx, cmd)
 	l.Peek(func(st *state.State) {
-		l.writes.Applied(scheduler.Change{Cost: state.Cost{Tenant: cmd.Change.Tenant, Deliveries: st.Impact(cmd).Deliveries}, Version: result.Version})
+		l.writes.Applied(scheduler.Change{Cost: state.Cost{Tenant: cmd.Change.Tenant, Deliveries: cmd.Impact(st).Deliveries}, Version: result.Version})
 	})
 	return result, err
 }

@@ -49,7 +49,7 @@ func TestExpiriesAreBoundedAndTakeTurns(t *testing.T) {
 	turns := map[id.Tenant]int{}
 	for w.NextRuleDeadline() != 0 {
 		ended := 0
-		for _, r := range w.must(state.Command{Expire: w.turns.Next(w.State, w.leader.present().Time)}).Records {
+		for _, r := range w.must(state.Command{Expire: w.turns.Next(w.View, w.leader.present().Time)}).Records {
 			turns[r.Tenant] += len(r.Groups)
 			ended += rules * len(r.Groups)
 		}

@@ -21,7 +21,7 @@ var noon = time.Date(2026, 3, 1, 12, 0, 0, 0, time.UTC)
 
 // world has the real state machine and keeper. It plays the log, the machines' clocks, and the hosts' counting from their last grants.
 type world struct {
-	*state.State
+	*state.Live
 	*rand.Rand
 	t *testing.T
 	// now is the true time.
@@ -77,7 +77,7 @@ func (m *machine) restart() { m.keeper, m.down = new(Keeper), false }
 
 // newWorld has every clock right, and the first voter leading. The first five hosts are witnesses.
 func newWorld(t *testing.T, seed uint64, voters, hosts int, adjust ...func(*world)) *world {
-	w := &world{State: state.New(), Rand: rand.New(rand.NewPCG(seed, 0)), t: t, now: noon, each: func() {}}
+	w := &world{Live: state.New(), Rand: rand.New(rand.NewPCG(seed, 0)), t: t, now: noon, each: func() {}}
 	for i := range voters + hosts {
 		m := &machine{w: w, name: state.Machine{Controller: uint64(i + 1)}, rate: 1}
 		if m.reboot(); i < voters {
@@ -144,7 +144,7 @@ func (w *world) reload() {
 	var saved bytes.Buffer
 	err := w.Snapshot()(&saved)
 	if err == nil {
-		w.State, err = state.Load(&saved)
+		w.Live, err = state.Load(&saved)
 	}
 	if err == nil {
 		err = w.CheckLoaded()
@@ -209,7 +209,7 @@ func (w *world) round() {
 		delay(m)
 		l.keeper.Hear(m.name.Controller, r, asked, l.steady())
 	}
-	if set := l.keeper.Plan(w.State, cluster, l.steady()); set != nil {
+	if set := l.keeper.Plan(w.View, cluster, l.steady()); set != nil {
 		w.must(state.Command{SetClock: set})
 	}
 	w.endWhatIsDue()
@@ -220,7 +220,7 @@ func (w *world) endWhatIsDue() {
 	if now.Guessed {
 		return
 	}
-	if due := w.turns.Next(w.State, now.Time); due != nil {
+	if due := w.turns.Next(w.View, now.Time); due != nil {
 		w.must(state.Command{Expire: due})
 	}
 	if ended := w.ExpiredTokens(now.Time); ended != nil {

@@ -303,7 +303,7 @@ func TestAGroupsPastReadsNoChangeOfItsMembers(t *testing.T) {
 	st := state.New()
 	st.Ledger().Next()
 	st.Ledger().Next()
-	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st) }}
+	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st.View) }}
 	if name, _, _ := past.Group(t.Context(), 1, 5); name != "web" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)
 	}

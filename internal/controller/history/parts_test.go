@@ -72,7 +72,7 @@ func TestAGroupsPastReadsNoOtherGroupOfALargeChange(t *testing.T) {
 	st := state.New()
 	st.Ledger().Next()
 	st.Ledger().Next()
-	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st) }}
+	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st.View) }}
 	if name, _, _ := past.Group(t.Context(), 1, 7); name != "g6" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)
 	}

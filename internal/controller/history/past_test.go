@@ -44,7 +44,7 @@ func TestARecordThatOnlyConcernsAVMLeavesItsPastAlone(t *testing.T) {
 	st := state.New()
 	operator := st.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Token
 	st.Apply(&state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "acme"}})
-	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st) }}
+	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st.View) }}
 	if v := past.VM(t.Context(), 1, state.VMRef{ID: 7}); v == nil || v.Name != "db" {
 		t.Errorf("got %+v, %v", v, past.Err)
 	}

@@ -53,7 +53,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 	if err != nil {
 		return fmt.Errorf("reading the backup's state: %w", err)
 	}
-	if err := checkOutsidePools(founder.ControllerSpec, restored); err != nil {
+	if err := checkOutsidePools(founder.ControllerSpec, restored.View); err != nil {
 		return err
 	}
 	begin := func(operator access.Access) error {

@@ -51,7 +51,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func stateIn(t *testing.T, backupFile string) *state.State {
+func stateIn(t *testing.T, backupFile string) *state.Live {
 	b, err := readBackup(t, backupFile)
 	check(t, err)
 	s, err := state.Load(bytes.NewReader(b.State))
@@ -59,7 +59,7 @@ func stateIn(t *testing.T, backupFile string) *state.State {
 	return s
 }
 
-func encoded(t *testing.T, s *state.State) []byte {
+func encoded(t *testing.T, s *state.Live) []byte {
 	var b bytes.Buffer
 	check(t, s.Snapshot()(&b))
 	return b.Bytes()

@@ -111,7 +111,7 @@ func (c *Controller) Salvage(ctx context.Context, w io.Writer) (Salvaged, error)
 
 // salvaged is the state machine with nobody listening.
 type salvaged struct {
-	state   *state.State
+	state   *state.Live
 	history history.Salvage
 	doubts  []string
 	loaded  id.Version // of the snapshot

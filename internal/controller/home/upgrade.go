@@ -71,7 +71,7 @@ func (c *Controller) Upgrade(ctx context.Context, log *slog.Logger) error {
 }
 
 // importHandover returns no state if there is no handover.
-func (c *Controller) importHandover() (_ *state.State, digest string, _ error) {
+func (c *Controller) importHandover() (_ *state.Live, digest string, _ error) {
 	file, err := os.Open(c.handoverFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, "", nil
@@ -87,7 +87,7 @@ func (c *Controller) importHandover() (_ *state.State, digest string, _ error) {
 }
 
 // finishUpgrade is given the handover's state, if that has been imported already. It also meets a data folder that has been rolled back to before the upgrade.
-func (c *Controller) finishUpgrade(imported *state.State) (err error) {
+func (c *Controller) finishUpgrade(imported *state.Live) (err error) {
 	digest := c.Imported
 	if imported == nil {
 		if imported, digest, err = c.importHandover(); err != nil {

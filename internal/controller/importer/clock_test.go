@@ -11,12 +11,12 @@ import (
 )
 
 // startClock has a lone voter lead for some seconds, and reports whether the clock then runs.
-func startClock(s *state.State, wall time.Time) bool {
+func startClock(s *state.Live, wall time.Time) bool {
 	var keeper clock.Keeper
 	for ran := time.Duration(0); ran < 5*time.Second; ran += clock.Every {
 		now, steady := time.Unix(1, 0).Add(ran), state.SteadyReading{Clock: 7, MS: 1000 + ran.Milliseconds()}
 		keeper.Hear(1, clock.Readings{Steady: steady, Wall: state.DateOf(wall.Add(ran))}, now, now)
-		if set := keeper.Plan(s, clock.Cluster{Self: 1, Members: map[uint64]bool{1: true}}, now); set != nil {
+		if set := keeper.Plan(s.View, clock.Cluster{Self: 1, Members: map[uint64]bool{1: true}}, now); set != nil {
 			s.Apply(&state.Command{At: state.TimeOf(wall.Add(ran)), Steady: steady, SetClock: set})
 		}
 	}

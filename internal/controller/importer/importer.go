@@ -33,7 +33,7 @@ var conversions = []conversion{
 }
 
 // Read imports a handover, once it has verified that against its digest.
-func Read(from io.Reader) (*state.State, handover.Digest, error) {
+func Read(from io.Reader) (*state.Live, handover.Digest, error) {
 	old, digest, err := handover.Read(from)
 	if err != nil {
 		return nil, digest, err
@@ -43,7 +43,7 @@ func Read(from io.Reader) (*state.State, handover.Digest, error) {
 }
 
 // Import returns a state whose first command finishes the upgrade.
-func Import(old *handover.State) (*state.State, error) {
+func Import(old *handover.State) (*state.Live, error) {
 	records, err := convert(old)
 	if err != nil {
 		return nil, fmt.Errorf("converting the state of the earlier release: %w", err)

@@ -24,13 +24,13 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func snapshot(s *state.State) []byte {
+func snapshot(s *state.Live) []byte {
 	var b bytes.Buffer
 	return must(&b, s.Snapshot()(&b)).Bytes()
 }
 
 // upgraded imports an old state, and gives it what a controller then does: a save, a load and the first command.
-func upgraded(t *testing.T, old *handover.State) *state.State {
+func upgraded(t *testing.T, old *handover.State) *state.Live {
 	t.Helper()
 	imported, err := Import(old)
 	if err != nil {
@@ -96,7 +96,7 @@ func checkReach(t *testing.T, fromLog, fromSnapshot []byte) {
 		t.Fatal("the upgraded state does not load whole")
 	}
 	if old.Rollout.Epoch != 0 {
-		checkKept(t, old, s)
+		checkKept(t, old, s.View)
 	}
 }
 

@@ -75,7 +75,7 @@ func (f *floods) beat(direction policy.Direction) {
 }
 
 func (f *floods) try(c *state.Command) bool {
-	impact := f.State().Impact(c)
+	impact := c.Impact(f.State())
 	ticket, _ := f.scheduler.Submit(f.now, scheduler.Request{Tenant: c.Change.Tenant, Impact: impact, Class: scheduler.ClassOf(impact)})
 	f.scheduler.Step(f.now)
 	if ticket.Outcome != scheduler.Started {

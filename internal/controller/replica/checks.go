@@ -110,7 +110,7 @@ func (r *Replica) Diverged() *Divergence { return r.checks.divergence.Load() }
 // Diverge notes that this replica differs, unless that is known. It returns what Diverged then does.
 func (r *Replica) Diverge(why string) *Divergence {
 	// It counts as of the next version, since hosts may have been told to load their tables at this very one.
-	r.View(func(s *state.State) {
+	r.View(func(s *state.Live) {
 		r.checks.divergence.CompareAndSwap(nil, &Divergence{s.Ledger().Version() + 1, why})
 	})
 	return r.Diverged()

@@ -54,7 +54,7 @@ func TestReturningHostsKeepFewReportsInTheLog(t *testing.T) {
 			for _, spec := range s.Assignment(h).Specs {
 				q.Reports = append(q.Reports, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running})
 			}
-			p.consider(now, s, q, 0)
+			p.consider(now, s.View, q, 0)
 		}
 		for _, c := range p.take() {
 			reports = append(reports, c.Reports...)

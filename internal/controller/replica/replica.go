@@ -77,7 +77,7 @@ type Replica struct {
 
 	// These are the applier's. It holds applying only against View.
 	applying  sync.Mutex
-	state     *state.State
+	state     *state.Live
 	publisher publisher
 	// Apply uses these again, since new memory is never in the cache.
 	commands [applyRun]*state.Command
@@ -238,7 +238,7 @@ func (r *Replica) publish(e *edition) {
 
 // Snapshot captures the applier's state, which may hold results that do not count yet. The function that it returns can run beside later commands.
 func (r *Replica) Snapshot() (write func(io.Writer) error) {
-	r.View(func(s *state.State) { write = s.Snapshot() })
+	r.View(func(s *state.Live) { write = s.Snapshot() })
 	return write
 }
 
@@ -267,7 +267,7 @@ func (r *Replica) State() *state.State { return r.newest.Load().state }
 
 // View calls read with the applier's own state, which it must neither modify nor keep. That may hold results which do not count,
 // and commands wait meanwhile, so nothing that serves a client may use it.
-func (r *Replica) View(read func(*state.State)) {
+func (r *Replica) View(read func(*state.Live)) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	read(r.state)

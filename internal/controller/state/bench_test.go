@@ -8,6 +8,10 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -16,7 +20,7 @@ import (
 // fixture's tenant has 24,000 of them, all in its default group, and 1,000 groups.
 func kestrel(b *testing.B) (*fixture, []id.Tenant) {
 	f := newFixture(b, 4000, "10.0.0.0/14")
-	rules := make([]RuleSpec, 11)
+	rules := make([]model.RuleSpec, 11)
 	for i := range rules {
 		rules[i] = tcp(uint16(i), "default")
 	}
@@ -33,7 +37,7 @@ func kestrel(b *testing.B) (*fixture, []id.Tenant) {
 		tenants = append(tenants, f.tenant)
 	}
 	f.clear(tenants...)
-	for _, v := range byKey(&f.vms) {
+	for _, v := range store.ByKey(&f.StoredVMs) {
 		f.report(v, vm.Running, "")
 	}
 	f.tenant, f.log = large, nil
@@ -42,12 +46,12 @@ func kestrel(b *testing.B) (*fixture, []id.Tenant) {
 
 // toggle is the cost of one change as a replica meets it: decoding, the request
 // id, the idempotency key, the audit entry, and its share of the commands that confirm it.
-func (f *fixture) toggle(t id.Tenant, n int, on, off Edit) {
-	for i, e := range []Edit{on, off} {
-		version := f.ledger.Version()
-		f.must(Command{
-			Request: RequestID{After: version, Nonce: uint64(version)}, IdempotencyKey: fmt.Sprint(version, i), SentAfter: &version,
-			Change: &Change{Tenant: t, Edits: []Edit{e}},
+func (f *fixture) toggle(t id.Tenant, n int, on, off change.Edit) {
+	for i, e := range []change.Edit{on, off} {
+		version := f.StoredLedger.Version()
+		f.must(apply.Command{
+			Request: model.RequestID{After: version, Nonce: uint64(version)}, IdempotencyKey: fmt.Sprint(version, i), SentAfter: &version,
+			Change: &change.Change{Tenant: t, Edits: []change.Edit{e}},
 		})
 	}
 	f.log = f.log[:0]
@@ -59,7 +63,7 @@ func (f *fixture) toggle(t id.Tenant, n int, on, off Edit) {
 func BenchmarkKestrel(b *testing.B) {
 	f, tenants := kestrel(b)
 	r := rand.New(rand.NewPCG(1, 1))
-	pairs := func(name string, draw func() (id.Tenant, Edit, Edit)) {
+	pairs := func(name string, draw func() (id.Tenant, change.Edit, change.Edit)) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for n := 0; b.Loop(); n++ {
@@ -69,17 +73,17 @@ func BenchmarkKestrel(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(2*b.N), "µs/change")
 		})
 	}
-	pairs("rule of a small tenant", func() (id.Tenant, Edit, Edit) {
+	pairs("rule of a small tenant", func() (id.Tenant, change.Edit, change.Edit) {
 		return pick(r, tenants), addRule("g0", allowAll), removeRule("g0", allowAll)
 	})
-	pairs("rule of a large group", func() (id.Tenant, Edit, Edit) {
+	pairs("rule of a large group", func() (id.Tenant, change.Edit, change.Edit) {
 		return f.tenant, addRule("default", allowAll), removeRule("default", allowAll)
 	})
-	pairs("member of a large group", func() (id.Tenant, Edit, Edit) {
+	pairs("member of a large group", func() (id.Tenant, change.Edit, change.Edit) {
 		v := fmt.Sprintf("v%d-%d", r.IntN(24), 1+r.IntN(1000))
 		return f.tenant, removeMember("default", v), addMember("default", v)
 	})
-	pairs("VM", func() (id.Tenant, Edit, Edit) { return f.tenant, createVM("new"), deleteVM("new") })
+	pairs("VM", func() (id.Tenant, change.Edit, change.Edit) { return f.tenant, createVM("new"), deleteVM("new") })
 
 	// The rest is measured with the histories as full as they get.
 	for n := range 400_000 {
@@ -90,7 +94,7 @@ func BenchmarkKestrel(b *testing.B) {
 			f.Snapshot()
 		}
 	})
-	data := snapshot(b, f.State)
+	data := snapshot(b, f.Live)
 	b.Run("write a snapshot", func(b *testing.B) {
 		for b.Loop() {
 			equal(b, "error", f.Snapshot()(io.Discard), nil)
@@ -99,7 +103,7 @@ func BenchmarkKestrel(b *testing.B) {
 	})
 	b.Run("load a snapshot", func(b *testing.B) {
 		for b.Loop() {
-			f.State = must(Load(bytes.NewReader(data)))
+			f.Live = must(Load(bytes.NewReader(data)))
 		}
 		var m runtime.MemStats
 		runtime.GC()
@@ -127,11 +131,11 @@ func BenchmarkRefuseTheLargestChange(b *testing.B) {
 	f := newFixture(b, 1, "10.0.0.0/24")
 	c := f.edits()
 	c.Actor = f.operator
-	for port := range uint16(MaxEdits) {
-		c.Change.Edits = append(c.Change.Edits, addRule("default", tcp(MaxEdits-port, "default")))
+	for port := range uint16(model.MaxEdits) {
+		c.Change.Edits = append(c.Change.Edits, addRule("default", tcp(model.MaxEdits-port, "default")))
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		equal(b, "refusal", f.Apply(&c).Err.Code, CodeQuota)
+		equal(b, "refusal", f.Apply(&c).Err.Code, model.CodeQuota)
 	}
 }

@@ -7,44 +7,47 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-func blocks(cidrs ...string) *BlockList {
-	return &BlockList{Blocks: each(cidrs, func(cidr string) BlockSpec {
-		return BlockSpec{Flows: policy.Block{Direction: policy.Both, Proto: policy.AnyProto, Hi: 65535, CIDR: prefix(cidr)}}
+func blocks(cidrs ...string) *change.BlockList {
+	return &change.BlockList{Blocks: each(cidrs, func(cidr string) model.BlockSpec {
+		return model.BlockSpec{Flows: policy.Block{Direction: policy.Both, Proto: policy.AnyProto, Hi: 65535, CIDR: prefix(cidr)}}
 	})}
 }
 
-func (l *BlockList) lasting(life time.Duration) *BlockList {
+func blocksLasting(l *change.BlockList, life time.Duration) *change.BlockList {
 	l.Blocks[0].Term.Life = life
 	return l
 }
 
-func (l *BlockList) in(set RuleSetID) *BlockList {
+func inSet(l *change.BlockList, set model.RuleSetID) *change.BlockList {
 	l.Set = set
 	return l
 }
 
-func lasting(life time.Duration, r RuleSpec) RuleSpec {
+func lasting(life time.Duration, r model.RuleSpec) model.RuleSpec {
 	r.Term.Life = life
 	return r
 }
 
-func (f *fixture) editsBy(actor TokenID, edits ...Edit) Command {
+func (f *fixture) editsBy(actor model.TokenID, edits ...change.Edit) apply.Command {
 	c := f.edits(edits...)
 	c.Actor = actor
 	return c
 }
 
 // expiry is what a leader whose clocks are right would log now.
-func (f *fixture) expiry() Command {
-	return Command{Expire: cmp.Or(new(ExpiryTurns).Next(f.State, f.now), new(Expire))}
+func (f *fixture) expiry() apply.Command {
+	return apply.Command{Expire: cmp.Or(new(apply.ExpiryTurns).Next(f.View, f.now), new(apply.Expire))}
 }
 
 // pass also has blocks begin their lives.
-func (f *fixture) pass(d time.Duration) Result {
-	f.now += Time(d.Milliseconds())
+func (f *fixture) pass(d time.Duration) model.Result {
+	f.now += model.Time(d.Milliseconds())
 	return f.must(f.expiry())
 }
 
@@ -55,14 +58,14 @@ const scanner = "192.0.2.7/32"
 func TestATenantCannotLiftTheOperatorsBlock(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	tenant, asOperator := f.tenantToken(f.tenant), blocks(scanner)
-	asOperator.By = RoleOperator
-	f.change(Edit{AddBlocks: blocks(scanner)})
-	f.refused(f.editsBy(tenant, Edit{RemoveBlocks: blocks(scanner)}), CodeForbidden, "only the operator")
-	f.refused(f.editsBy(tenant, Edit{RemoveBlocks: asOperator}), CodeForbidden, "only the operator")
-	f.refused(f.editsBy(tenant, Edit{SetBlocks: &BlockList{By: RoleOperator}}), CodeForbidden, "only the operator")
-	sooner := blocks(scanner).lasting(time.Second)
+	asOperator.By = model.RoleOperator
+	f.change(change.Edit{AddBlocks: blocks(scanner)})
+	f.refused(f.editsBy(tenant, change.Edit{RemoveBlocks: blocks(scanner)}), model.CodeForbidden, "only the operator")
+	f.refused(f.editsBy(tenant, change.Edit{RemoveBlocks: asOperator}), model.CodeForbidden, "only the operator")
+	f.refused(f.editsBy(tenant, change.Edit{SetBlocks: &change.BlockList{By: model.RoleOperator}}), model.CodeForbidden, "only the operator")
+	sooner := blocksLasting(blocks(scanner), time.Second)
 	sooner.Shorten = true
-	f.must(f.editsBy(tenant, Edit{SetBlocks: blocks()}, Edit{AddBlocks: sooner}))
+	f.must(f.editsBy(tenant, change.Edit{SetBlocks: blocks()}, change.Edit{AddBlocks: sooner}))
 	f.pass(0)
 	f.pass(time.Minute)
 	equal(t, "blocks left", f.blocksOn(scanner), 1)
@@ -70,47 +73,47 @@ func TestATenantCannotLiftTheOperatorsBlock(t *testing.T) {
 
 func TestTheOperatorsBlocksAreOutsideTheQuota(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	tenant, most := f.tenantToken(f.tenant), make([]string, MaxBlocks)
+	tenant, most := f.tenantToken(f.tenant), make([]string, model.MaxBlocks)
 	for i := range most {
 		most[i] = fmt.Sprintf("198.18.%d.%d/32", i>>8, i&255)
 	}
-	f.must(f.editsBy(tenant, Edit{AddBlocks: blocks(most...)}))
-	f.refused(f.editsBy(tenant, Edit{AddBlocks: blocks(scanner)}), CodeQuota, "blocks")
-	f.change(Edit{AddBlocks: blocks(scanner)})
-	f.must(f.editsBy(tenant, Edit{SetBlocks: blocks(append(most[1:], scanner)...)}))
+	f.must(f.editsBy(tenant, change.Edit{AddBlocks: blocks(most...)}))
+	f.refused(f.editsBy(tenant, change.Edit{AddBlocks: blocks(scanner)}), model.CodeQuota, "blocks")
+	f.change(change.Edit{AddBlocks: blocks(scanner)})
+	f.must(f.editsBy(tenant, change.Edit{SetBlocks: blocks(append(most[1:], scanner)...)}))
 }
 
 func TestOnlyNewTenantsGetTheDefaultBlocks(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.must(Command{DefaultBlocks: &EditDefaultBlocks{Blocks: blocks(scanner).Blocks}})
+	f.must(apply.Command{DefaultBlocks: &apply.EditDefaultBlocks{Blocks: blocks(scanner).Blocks}})
 	equal(t, "an older tenant's", f.blocksOn(scanner), 0)
-	f.State = reload(t, f.State)
+	f.Live = reload(t, f.Live)
 	f.tenant = f.newTenant("newer")
-	f.must(Command{DefaultBlocks: &EditDefaultBlocks{Blocks: blocks(scanner).Blocks, Remove: true}})
-	f.refused(f.editsBy(f.tenantToken(f.tenant), Edit{RemoveBlocks: blocks(scanner)}), CodeForbidden, "only the operator")
+	f.must(apply.Command{DefaultBlocks: &apply.EditDefaultBlocks{Blocks: blocks(scanner).Blocks, Remove: true}})
+	f.refused(f.editsBy(f.tenantToken(f.tenant), change.Edit{RemoveBlocks: blocks(scanner)}), model.CodeForbidden, "only the operator")
 	f.tenant = f.newTenant("newest")
 	equal(t, "after the default's removal", f.blocksOn(scanner), 0)
 }
 
 func TestReplacingASetLiftsNoOtherSetsBlock(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.change(Edit{AddBlocks: blocks(scanner)}, Edit{SetBlocks: blocks(scanner, "198.51.100.0/24").in("feed")})
-	r := f.change(Edit{SetBlocks: blocks().in("feed")})
-	equal(t, "counts", r.Blocks[0], BlockCounts{Removed: 2, Outlasting: 1})
+	f.change(change.Edit{AddBlocks: blocks(scanner)}, change.Edit{SetBlocks: inSet(blocks(scanner, "198.51.100.0/24"), "feed")})
+	r := f.change(change.Edit{SetBlocks: inSet(blocks(), "feed")})
+	equal(t, "counts", r.Blocks[0], model.BlockCounts{Removed: 2, Outlasting: 1})
 	equal(t, "blocks left", [2]int{f.blocksOn(scanner), f.blocksOn("198.51.100.9/32")}, [2]int{1, 0})
 }
 
 func TestAddingABlockAgainNeverEndsItSooner(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Minute)})
+	f.change(change.Edit{AddBlocks: blocksLasting(blocks(scanner), time.Minute)})
 	f.pass(0)
 	f.now += 60_000
 	late := f.expiry()
-	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Hour)})
+	f.change(change.Edit{AddBlocks: blocksLasting(blocks(scanner), time.Hour)})
 	f.pass(0)
 	f.must(late)
 	equal(t, "after an expiry that an extension overtook", f.blocksOn(scanner), 1)
-	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Second)})
+	f.change(change.Edit{AddBlocks: blocksLasting(blocks(scanner), time.Second)})
 	f.pass(0)
 	f.pass(59 * time.Minute)
 	equal(t, "within the hour", f.blocksOn(scanner), 1)
@@ -120,27 +123,27 @@ func TestAddingABlockAgainNeverEndsItSooner(t *testing.T) {
 
 func TestNoBlockIsLiftedBeforeARuleThatEndsEarlier(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	for i := range ExpiredAtOnce + 1 {
+	for i := range model.ExpiredAtOnce + 1 {
 		f.change(createGroup(fmt.Sprint("g", i), lasting(time.Minute, tcp(22, scanner))))
 	}
-	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Hour)})
+	f.change(change.Edit{AddBlocks: blocksLasting(blocks(scanner), time.Hour)})
 	f.pass(0)
 	f.pass(2 * time.Hour)
-	equal(t, "one command leaves a rule, and so the block", [2]int{set(f.NextRuleDeadline() != 0), f.blocksOn(scanner)}, [2]int{1, 1})
+	equal(t, "one command leaves a rule, and so the block", [2]int{model.CountTrue(f.NextRuleDeadline() != 0), f.blocksOn(scanner)}, [2]int{1, 1})
 	f.pass(0)
 	f.pass(0)
-	equal(t, "in the end", [2]int{set(f.NextRuleDeadline() != 0), f.blocksOn(scanner)}, [2]int{})
+	equal(t, "in the end", [2]int{model.CountTrue(f.NextRuleDeadline() != 0), f.blocksOn(scanner)}, [2]int{})
 }
 
 func TestARuleLastsUntilItsLastSetLetsGo(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	ssh := tcp(22, scanner)
-	f.change(createGroup("g"), Edit{PutRuleSet: &PutRuleSet{Group: named("g"), Set: "terraform", Rules: []RuleSpec{ssh}}}, addRule("g", lasting(time.Minute, ssh)))
+	f.change(createGroup("g"), change.Edit{PutRuleSet: &change.PutRuleSet{Group: named("g"), Set: "terraform", Rules: []model.RuleSpec{ssh}}}, addRule("g", lasting(time.Minute, ssh)))
 	f.pass(time.Hour)
 	equal(t, "rules after the own set's hour", len(f.group("g").Rules), 1)
 
-	f.change(addRule("g", lasting(time.Minute, ssh)), Edit{DeleteRuleSet: &DeleteRuleSet{Group: named("g"), Set: "terraform"}})
-	checkIndexes(t, reload(t, f.State))
+	f.change(addRule("g", lasting(time.Minute, ssh)), change.Edit{DeleteRuleSet: &change.DeleteRuleSet{Group: named("g"), Set: "terraform"}})
+	checkIndexes(t, reload(t, f.Live))
 	f.pass(time.Minute)
 	equal(t, "rules", len(f.group("g").Rules), 0)
 }
@@ -148,22 +151,22 @@ func TestARuleLastsUntilItsLastSetLetsGo(t *testing.T) {
 func TestAnOldListBringsNoExpiredRuleBack(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	ssh := tcp(22, scanner)
-	ssh.Term.Expires = Date(f.now + 1000)
-	list := Edit{SetRules: &SetRules{Group: named("g"), Rules: []RuleSpec{ssh, tcp(80, scanner)}}}
+	ssh.Term.Expires = model.Date(f.now + 1000)
+	list := change.Edit{SetRules: &change.SetRules{Group: named("g"), Rules: []model.RuleSpec{ssh, tcp(80, scanner)}}}
 	f.change(createGroup("g"), list)
 	f.pass(time.Second)
 	left := slices.Clone(f.group("g").Rules)
 	f.change(list)
 	equal(t, "only the lasting rule is there", len(left) == 1 && slices.Equal(f.group("g").Rules, left), true)
-	f.refused(f.edits(addRule("g", ssh)), CodeInvalid, "has passed")
+	f.refused(f.edits(addRule("g", ssh)), model.CodeInvalid, "has passed")
 }
 
 func TestARestoreKeepsBlocksAndEnds(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.change(createGroup("g", lasting(time.Minute, tcp(22, scanner))), Edit{AddBlocks: blocks(scanner)})
-	f.State = reload(t, f.State)
+	f.change(createGroup("g", lasting(time.Minute, tcp(22, scanner))), change.Edit{AddBlocks: blocks(scanner)})
+	f.Live = reload(t, f.Live)
 	f.restore()
-	checkIndexes(t, f.State)
+	checkIndexes(t, f.Live)
 	f.pass(time.Hour)
 	equal(t, "rules and blocks", [2]int{len(f.group("g").Rules), f.blocksOn(scanner)}, [2]int{0, 1})
 }

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -14,18 +17,18 @@ import (
 func (f *fixture) judge(from, to string, port uint16) policy.Verdict {
 	a, b := f.vm(from), f.vm(to)
 	flow := policy.Flow{From: policy.End{Addr: a.Addr, VM: a.ID}, To: policy.End{Addr: b.Addr, VM: b.ID}, Proto: policy.TCP, Port: port}
-	return f.ledger.Table(f.tenant).Judge(flow)
+	return f.StoredLedger.Table(f.tenant).Judge(flow)
 }
 
 func TestNewTenantIsClosedToIngressAndOpenToEgress(t *testing.T) {
 	f := newFixture(t, 2, "10.0.0.0/24")
-	f.change(createVM("a"), createVM("b"), Edit{CreateVM: &CreateVM{Name: "bare", NoGroups: true}})
+	f.change(createVM("a"), createVM("b"), change.Edit{CreateVM: &change.CreateVM{Name: "bare", NoGroups: true}})
 	equal(t, "between defaults", f.judge("a", "b", 80), policy.NoIngressRule)
 	equal(t, "from no group", f.judge("bare", "b", 80), policy.NoEgressRule)
 	f.change(addRule("default", tcp(80, "default")))
 	equal(t, "once opened", f.judge("a", "b", 80), policy.Allow)
-	f.refused(f.edits(deleteGroup("default")), CodeConflict)
-	f.refused(f.edits(renameGroup("default", "other")), CodeConflict)
+	f.refused(f.edits(deleteGroup("default")), model.CodeConflict)
+	f.refused(f.edits(renameGroup("default", "other")), model.CodeConflict)
 }
 
 func TestBadEditsAreRefusedWhole(t *testing.T) {
@@ -34,36 +37,36 @@ func TestBadEditsAreRefusedWhole(t *testing.T) {
 	portOnAny, backwards := allowAll, tcp(80, "web")
 	portOnAny.Rule.Lo, portOnAny.Rule.Hi, backwards.Rule.Lo = 8080, 8080, 90
 	for _, c := range []struct {
-		edit  Edit
-		code  Code
+		edit  change.Edit
+		code  model.Code
 		field string
 		words []string
 	}{
-		{addRule("web", tcp(1, "10.0.0.1/8")), CodeInvalid, "rule.peer", []string{"10.0.0.0/8", "10.0.0.1/32"}},
-		{addRule("web", portOnAny), CodeInvalid, "rule.ports", nil},
-		{addRule("web", backwards), CodeInvalid, "rule.ports", []string{"write 80-90"}},
-		{addRule("web", RuleSpec{}), CodeInvalid, "rule.direction", nil},
-		{Edit{SetRules: &SetRules{Group: named("web"), Rules: []RuleSpec{tcp(1, "web"), tcp(2, "nobody")}}}, CodeNotFound, "rules[1].peer", []string{"nobody"}},
-		{removeRule("web", tcp(81, "web")), CodeNotFound, "rule", []string{"ingress tcp/81 from web"}},
-		{createGroup(" WEB "), CodeNameTaken, "name", nil},
-		{createGroup("<b>"), CodeInvalid, "name", nil},
-		{createGroup("g-0000abcd"), CodeInvalid, "name", []string{"id"}},
-		{createGroup("10.0.0.1"), CodeInvalid, "name", []string{"address"}},
-		{createVM(strings.Repeat("x", 64)), CodeInvalid, "name", []string{"63"}},
-		{createVM("b", "web", "nobody"), CodeNotFound, "groups[1]", nil},
-		{createVMs("b", MaxVMsPerChange+1), CodeInvalid, "count", nil},
-		{Edit{CreateVM: &CreateVM{Size: Size{CPUs: -1}}}, CodeInvalid, "cpus", nil},
-		{Edit{CreateVM: &CreateVM{Labels: map[string]string{"k": "a\x1b[2J"}}}, CodeInvalid, "labels.k", nil},
-		{Edit{CreateVM: &CreateVM{SSHKeys: []string{"ssh-ed25519 AAAA\nruncmd: []"}}}, CodeInvalid, "ssh_keys", nil},
-		{Edit{CreateVM: &CreateVM{UserData: "\xff"}}, CodeInvalid, "user_data", nil},
-		{Edit{CreateVM: &CreateVM{Image: "none"}}, CodeNotFound, "image", nil},
-		{Edit{StartVM: &VMRef{Name: "a"}, Force: true}, CodeInvalid, "force", []string{"stop"}},
-		{Edit{}, CodeInvalid, "", nil},
+		{addRule("web", tcp(1, "10.0.0.1/8")), model.CodeInvalid, "rule.peer", []string{"10.0.0.0/8", "10.0.0.1/32"}},
+		{addRule("web", portOnAny), model.CodeInvalid, "rule.ports", nil},
+		{addRule("web", backwards), model.CodeInvalid, "rule.ports", []string{"write 80-90"}},
+		{addRule("web", model.RuleSpec{}), model.CodeInvalid, "rule.direction", nil},
+		{change.Edit{SetRules: &change.SetRules{Group: named("web"), Rules: []model.RuleSpec{tcp(1, "web"), tcp(2, "nobody")}}}, model.CodeNotFound, "rules[1].peer", []string{"nobody"}},
+		{removeRule("web", tcp(81, "web")), model.CodeNotFound, "rule", []string{"ingress tcp/81 from web"}},
+		{createGroup(" WEB "), model.CodeNameTaken, "name", nil},
+		{createGroup("<b>"), model.CodeInvalid, "name", nil},
+		{createGroup("g-0000abcd"), model.CodeInvalid, "name", []string{"id"}},
+		{createGroup("10.0.0.1"), model.CodeInvalid, "name", []string{"address"}},
+		{createVM(strings.Repeat("x", 64)), model.CodeInvalid, "name", []string{"63"}},
+		{createVM("b", "web", "nobody"), model.CodeNotFound, "groups[1]", nil},
+		{createVMs("b", model.MaxVMsPerChange+1), model.CodeInvalid, "count", nil},
+		{change.Edit{CreateVM: &change.CreateVM{Size: model.Size{CPUs: -1}}}, model.CodeInvalid, "cpus", nil},
+		{change.Edit{CreateVM: &change.CreateVM{Labels: map[string]string{"k": "a\x1b[2J"}}}, model.CodeInvalid, "labels.k", nil},
+		{change.Edit{CreateVM: &change.CreateVM{SSHKeys: []string{"ssh-ed25519 AAAA\nruncmd: []"}}}, model.CodeInvalid, "ssh_keys", nil},
+		{change.Edit{CreateVM: &change.CreateVM{UserData: "\xff"}}, model.CodeInvalid, "user_data", nil},
+		{change.Edit{CreateVM: &change.CreateVM{Image: "none"}}, model.CodeNotFound, "image", nil},
+		{change.Edit{StartVM: &model.VMRef{Name: "a"}, Force: true}, model.CodeInvalid, "force", []string{"stop"}},
+		{change.Edit{}, model.CodeInvalid, "", nil},
 	} {
 		err := f.refused(f.edits(addRule("web", tcp(443, "web")), c.edit), c.code, c.words...)
 		equal(t, err.Message, fmt.Sprint(err.Edit, err.Field), fmt.Sprint(2, c.field))
 	}
-	f.refused(f.edits(make([]Edit, MaxEdits+1)...), CodeInvalid, "limit")
+	f.refused(f.edits(make([]change.Edit, model.MaxEdits+1)...), model.CodeInvalid, "limit")
 }
 
 func TestAnotherTenantsObjectsLookMissing(t *testing.T) {
@@ -72,17 +75,17 @@ func TestAnotherTenantsObjectsLookMissing(t *testing.T) {
 	f.tenant = f.newTenant("other")
 	f.change(createGroup("web", allowAll), createVM("a"))
 	token := f.tenantToken(f.tenant)
-	group, v := GroupRef{ID: theirs.Groups[0]}, VMRef{ID: theirs.VMs[0]}
+	group, v := model.GroupRef{ID: theirs.Groups[0]}, model.VMRef{ID: theirs.VMs[0]}
 	peer := allowAll
 	peer.Rule.Peer = group.ID
-	for _, e := range []Edit{
+	for _, e := range []change.Edit{
 		{DeleteGroup: &group}, {DeleteVM: &v}, addRule("web", peer),
-		{RemoveRule: &RemoveRule{Group: named("web"), ID: theirs.Rules[0]}},
-		{AddMember: &Member{Group: named("web"), VM: v}}, {AddMember: &Member{Group: group, VM: VMRef{Name: "a"}}},
+		{RemoveRule: &change.RemoveRule{Group: named("web"), ID: theirs.Rules[0]}},
+		{AddMember: &change.Member{Group: named("web"), VM: v}}, {AddMember: &change.Member{Group: group, VM: model.VMRef{Name: "a"}}},
 	} {
-		f.refused(Command{Actor: token, Change: f.edits(e).Change}, CodeNotFound)
+		f.refused(apply.Command{Actor: token, Change: f.edits(e).Change}, model.CodeNotFound)
 	}
-	f.refused(Command{Actor: token, Change: &Change{Tenant: victim}}, CodeNotFound, "no tenant")
+	f.refused(apply.Command{Actor: token, Change: &change.Change{Tenant: victim}}, model.CodeNotFound, "no tenant")
 	equal(t, "group", f.Group(f.tenant, group), nil)
 	equal(t, "VM", f.VM(f.tenant, v), nil)
 	equal(t, "VM by address", f.VMAt(f.tenant, theirs.Addrs[0]), nil)
@@ -97,7 +100,7 @@ func TestRulesAreASetInEachGroup(t *testing.T) {
 	equal(t, "ids of one rule", made.Rules[0], made.Rules[1])
 	equal(t, "rules", len(f.group("g").Rules)+len(f.group("h").Rules), 2)
 	before := f.group("h")
-	f.change(Edit{RemoveRule: &RemoveRule{Group: named("g"), ID: made.Rules[0]}}, Edit{SetRules: &SetRules{Group: named("h"), Rules: []RuleSpec{{Rule: before.Rules[0]}}}})
+	f.change(change.Edit{RemoveRule: &change.RemoveRule{Group: named("g"), ID: made.Rules[0]}}, change.Edit{SetRules: &change.SetRules{Group: named("h"), Rules: []model.RuleSpec{{Rule: before.Rules[0]}}}})
 	equal(t, "the other copy, while the removal rolls out", f.judge("a", "b", 0), policy.Allow)
 	equal(t, "port zero is one port", f.judge("a", "b", 1), policy.NoIngressRule)
 	equal(t, "a group set to what it was", f.group("h"), before)
@@ -106,11 +109,11 @@ func TestRulesAreASetInEachGroup(t *testing.T) {
 func TestGroupsThatReferToEachOther(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	h := f.change(createGroup("g"), createGroup("h", tcp(1, "g")), addRule("g", tcp(1, "h")), createVM("a", "g")).Groups[1]
-	f.refused(f.edits(deleteGroup("g")), CodeInUse, "rules in h", "members a")
+	f.refused(f.edits(deleteGroup("g")), model.CodeInUse, "rules in h", "members a")
 	f.change(renameGroup("h", "old"), createGroup("h"))
 	equal(t, "the peer after its name is reused", f.group("g").Rules[0].Peer, h)
-	f.refused(f.edits(addRule("default", tcp(1, "h")), deleteGroup("h")), CodeInUse, "default")
-	f.refused(f.edits(createVM("b", "h"), deleteGroup("h")), CodeInUse, "members b")
+	f.refused(f.edits(addRule("default", tcp(1, "h")), deleteGroup("h")), model.CodeInUse, "default")
+	f.refused(f.edits(createVM("b", "h"), deleteGroup("h")), model.CodeInUse, "members b")
 	f.change(deleteGroup("g"), deleteGroup("old"), removeMember("default", "a"), deleteVM("a"))
 	equal(t, "groups", f.Counts().Groups, 2)
 }
@@ -119,24 +122,24 @@ func TestConditionalChanges(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	read := f.change(createGroup("web"), createVM("a")).Version
 	joined := f.change(createVM("b", "web")).Version
-	ifRead := func(e Edit) Edit { e.IfVersion = read; return e }
+	ifRead := func(e change.Edit) change.Edit { e.IfVersion = read; return e }
 	c := f.edits(ifRead(addRule("web", allowAll)), ifRead(addRule("web", tcp(1, "web"))), ifRead(addMember("web", "a")))
 	c.Change.IfPolicy = read
-	f.refused(c, CodeVersionMismatch, "policy")
+	f.refused(c, model.CodeVersionMismatch, "policy")
 	c.Change.IfPolicy = joined
 	f.must(c)
-	f.refused(c, CodeVersionMismatch, "policy")
-	f.refused(f.edits(ifRead(deleteGroup("web"))), CodeVersionMismatch, "group web")
-	f.refused(f.edits(ifRead(deleteVM("a"))), CodeVersionMismatch, "VM a")
+	f.refused(c, model.CodeVersionMismatch, "policy")
+	f.refused(f.edits(ifRead(deleteGroup("web"))), model.CodeVersionMismatch, "group web")
+	f.refused(f.edits(ifRead(deleteVM("a"))), model.CodeVersionMismatch, "VM a")
 }
 
 func TestDryRunShowsTheNetEffect(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createGroup("web", tcp(80, "web"), tcp(22, "web")))
-	before := snapshot(t, f.State)
-	c := f.edits(createVM("gone"), deleteVM("gone"), Edit{SetRules: &SetRules{Group: named("web"), Rules: []RuleSpec{tcp(22, "web"), tcp(443, "web")}}})
+	before := snapshot(t, f.Live)
+	c := f.edits(createVM("gone"), deleteVM("gone"), change.Edit{SetRules: &change.SetRules{Group: named("web"), Rules: []model.RuleSpec{tcp(22, "web"), tcp(443, "web")}}})
 	c.Actor = f.operator
-	preview, err := f.DryRun(&c)
+	preview, err := c.DryRun(f.View)
 	equal(t, "refusal", err, nil)
 	var ops []string
 	for _, op := range preview.Ops {
@@ -144,29 +147,29 @@ func TestDryRunShowsTheNetEffect(t *testing.T) {
 	}
 	equal(t, "ops", slices.Equal(ops, []string{fmt.Sprint(policy.RemoveRule, 80), fmt.Sprint(policy.AddRule, 443)}), true)
 	equal(t, "diffs", [2]int{len(preview.Groups), len(preview.VMs)}, [2]int{1, 0})
-	equal(t, "unchanged", slices.Equal(snapshot(t, f.State), before), true)
+	equal(t, "unchanged", slices.Equal(snapshot(t, f.Live), before), true)
 }
 
 func TestQuotasRefuseOnlyGrowth(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createGroup("web", tcp(1, "web"), tcp(2, "web"), tcp(3, "web")), createGroup("db"), createVM("a", "web"), createVM("b"))
-	quotas := Quotas{VMs: 3, CPUs: 4, MemoryMiB: 4096, Groups: 3, Rules: 5, RulesPerGroup: 2, GroupsPerVM: 1, MembersPerGroup: 1}
-	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
-	for words, c := range map[string]Command{
+	quotas := model.Quotas{VMs: 3, CPUs: 4, MemoryMiB: 4096, Groups: 3, Rules: 5, RulesPerGroup: 2, GroupsPerVM: 1, MembersPerGroup: 1}
+	f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}})
+	for words, c := range map[string]apply.Command{
 		"4 ingress rules": f.edits(addRule("web", allowAll)),
 		"6 rules":         f.edits(addRule("db", allowAll), addRule("db", tcp(1, "db"))),
 		"4 groups":        f.edits(createGroup("more")),
 		"2 groups":        f.edits(addMember("db", "a")),
 		"2 members":       f.edits(createVM("c", "web")),
-		"4 VMs":           f.edits(Edit{CreateVM: &CreateVM{Count: 2, NoGroups: true}}),
-		"5 CPUs":          f.edits(Edit{CreateVM: &CreateVM{Size: Size{CPUs: 3}, NoGroups: true}}),
-		"5120 MiB":        f.edits(Edit{CreateVM: &CreateVM{Size: Size{MemoryMiB: 4096}, NoGroups: true}}),
+		"4 VMs":           f.edits(change.Edit{CreateVM: &change.CreateVM{Count: 2, NoGroups: true}}),
+		"5 CPUs":          f.edits(change.Edit{CreateVM: &change.CreateVM{Size: model.Size{CPUs: 3}, NoGroups: true}}),
+		"5120 MiB":        f.edits(change.Edit{CreateVM: &change.CreateVM{Size: model.Size{MemoryMiB: 4096}, NoGroups: true}}),
 	} {
-		f.refused(c, CodeQuota, words)
+		f.refused(c, model.CodeQuota, words)
 	}
 	f.change(addRule("web", tcp(4, "web")), removeRule("web", tcp(1, "web")), addMember("db", "a"), removeMember("web", "a"))
-	quotas.GroupsPerVM = MaxGroupsPerVM + 1
-	f.refused(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}}, CodeInvalid)
+	quotas.GroupsPerVM = model.MaxGroupsPerVM + 1
+	f.refused(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}}, model.CodeInvalid)
 }
 
 func TestARepeatedEditWaitsForTheFirst(t *testing.T) {
@@ -181,7 +184,7 @@ func TestARepeatedEditWaitsForTheFirst(t *testing.T) {
 
 	f.change(addRule("web", allowAll))
 	again = f.change(addRule("web", allowAll), removeRule("web", tcp(1, "web"))).Version
-	f.must(Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: again}}}})
+	f.must(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: again}}}})
 	equal(t, "a repeated grant, with the first not open", f.Enforced(f.tenant, again), false)
 	f.clear(f.tenant)
 	equal(t, "a repeated grant", f.Enforced(f.tenant, again), true)
@@ -190,17 +193,17 @@ func TestARepeatedEditWaitsForTheFirst(t *testing.T) {
 
 func TestAFullWindowTakesOnlyRevocations(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	quotas := DefaultQuotas()
+	quotas := model.DefaultQuotas()
 	quotas.Rules = 250_000 // enough to fill the window
-	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
-	rules := make([]RuleSpec, 200)
+	f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}})
+	rules := make([]model.RuleSpec, 200)
 	for i := range rules {
 		rules[i] = tcp(uint16(i), "0.0.0.0/0")
 	}
-	for n := 0; !f.ledger.Full(f.tenant); n++ {
+	for n := 0; !f.StoredLedger.Full(f.tenant); n++ {
 		f.change(createGroup(fmt.Sprint("g", n), rules...))
 	}
-	equal(t, "a grant", f.run(f.edits(createVM("a"))).Err.Code, CodeWindowFull)
+	equal(t, "a grant", f.run(f.edits(createVM("a"))).Err.Code, model.CodeWindowFull)
 	f.change(removeRule("g0", rules[0]), deleteGroup("g1"))
 	f.clear(f.tenant)
 	f.change(createVM("a"))

@@ -7,21 +7,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // checkFrozen follows a command. The copy from before it must be as it was, and a new copy must show all that it did.
-func checkFrozen(t testing.TB, guard *cowtest.Guard, s *State) {
+func checkFrozen(t testing.TB, guard *cowtest.Guard, s *Live) {
 	t.Helper()
 	if guard.Spent() {
 		return
 	}
 	if err := guard.Next(s.Freeze()); err != nil {
-		t.Fatalf("version %d: %v; freeze.go says how to write to the state", s.ledger.Version(), err)
+		t.Fatalf("version %d: %v; store/freeze.go says how to write to the state", s.StoredLedger.Version(), err)
 	}
-	live, frozen := s.ledger, s.Freeze().ledger
-	equal(t, "frozen hosts", len(slices.Collect(frozen.Hosts())), s.hosts.Len())
+	live, frozen := s.StoredLedger, s.Freeze().StoredLedger
+	equal(t, "frozen hosts", len(slices.Collect(frozen.Hosts())), s.StoredHosts.Len())
 	for h := range live.Hosts() {
 		if !reflect.DeepEqual(frozen.Host(h.ID), h.Clone()) {
 			t.Fatalf("version %d: the ledger has changed %s without republishHost", live.Version(), h.ID)
@@ -39,10 +40,10 @@ func checkFrozen(t testing.TB, guard *cowtest.Guard, s *State) {
 
 func TestTheFixtureCatchesAWriteToWhatAFrozenCopyShares(t *testing.T) {
 	for field, write := range map[string]func(f *fixture){
-		"tenants": func(f *fixture) { f.tenants.Get(f.tenant).PolicyVersion++ },
-		"hosts":   func(f *fixture) { f.hosts.Get(f.hostIDs[0]).Cordoned = true },
-		"groups":  func(f *fixture) { f.Group(f.tenant, GroupRef{Name: "default"}).Rules[0].Hi-- },
-		"vms":     func(f *fixture) { f.VM(f.tenant, VMRef{Name: "a"}).Groups[0]++ },
+		"Tenants": func(f *fixture) { f.StoredTenants.Get(f.tenant).PolicyVersion++ },
+		"Hosts":   func(f *fixture) { f.StoredHosts.Get(f.hostIDs[0]).Cordoned = true },
+		"Groups":  func(f *fixture) { f.Group(f.tenant, model.GroupRef{Name: "default"}).Rules[0].Hi-- },
+		"VMs":     func(f *fixture) { f.VM(f.tenant, model.VMRef{Name: "a"}).Groups[0]++ },
 	} {
 		f := newFixture(t, 1, "10.0.0.0/24")
 		f.change(createVM("a"))

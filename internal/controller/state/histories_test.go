@@ -14,6 +14,10 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fieldtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -30,7 +34,7 @@ func kindsOf[T any](first string) []reflect.StructField {
 	return fields[slices.IndexFunc(fields, func(f reflect.StructField) bool { return f.Name == first }):]
 }
 
-var commandKinds, editKinds = kindsOf[Command]("Revision"), kindsOf[Edit]("Unseen")[1:]
+var commandKinds, editKinds = kindsOf[apply.Command]("Revision"), kindsOf[change.Edit]("Unseen")[1:]
 
 // anyCommands adds to randomCommands those of every kind, filled in by reflection, so that a new kind is drawn with no further work.
 type anyCommands struct {
@@ -40,26 +44,26 @@ type anyCommands struct {
 	vm    string
 }
 
-func (r *anyCommands) next() (c Command) {
-	r.owner, r.vm = pick(r.Rand, r.tenantNames.Values()), r.name("v")
-	if v := pick(r.Rand, byKey(&r.vms)); v != nil && r.IntN(5) > 0 {
+func (r *anyCommands) next() (c apply.Command) {
+	r.owner, r.vm = pick(r.Rand, r.TenantNames.Values()), r.name("v")
+	if v := pick(r.Rand, store.ByKey(&r.StoredVMs)); v != nil && r.IntN(5) > 0 {
 		r.owner, r.vm = v.Tenant, v.Name
 	}
-	switch n, h := r.IntN(60), r.hosts.Get(r.host()); {
-	case r.ledger.Held() && n < 20:
+	switch n, h := r.IntN(60), r.StoredHosts.Get(r.host()); {
+	case r.StoredLedger.Held() && n < 20:
 		c.Rollout = &rollout.Command{Resume: true}
-	case n >= 24 || r.hosts.Len() < 3:
+	case n >= 24 || r.StoredHosts.Len() < 3:
 		c = r.randomCommands.next()
 	case n < 10:
-		c.Change = &Change{Tenant: r.owner, Edits: make([]Edit, 1+r.IntN(2)*r.IntN(3))}
+		c.Change = &change.Change{Tenant: r.owner, Edits: make([]change.Edit, 1+r.IntN(2)*r.IntN(3))}
 		for i := range c.Change.Edits {
 			r.fillOne(&c.Change.Edits[i], editKinds)
 			c.Change.Edits[i].Force = r.IntN(9) == 0
 		}
 	case n < 15 && h.Revoked:
-		c.EnrolHost = &EnrolHost{Name: h.Name, Capacity: h.Capacity, Key: HashToken(fmt.Sprint(r.now)), Store: h.Store.ID}
+		c.EnrolHost = &apply.EnrolHost{Name: h.Name, Capacity: h.Capacity, Key: model.HashToken(fmt.Sprint(r.now)), Store: h.Store.ID}
 	case n < 15:
-		c.Rollout = &rollout.Command{Join: &rollout.Join{Host: h.ID, After: r.ledger.Host(h.ID).Latest, Token: max(1, r.ledger.Host(h.ID).Token)}}
+		c.Rollout = &rollout.Command{Join: &rollout.Join{Host: h.ID, After: r.StoredLedger.Host(h.ID).Latest, Token: max(1, r.StoredLedger.Host(h.ID).Token)}}
 	default:
 		r.fillOne(&c, commandKinds)
 	}
@@ -73,58 +77,58 @@ func (r *anyCommands) fillOne(union any, kinds []reflect.StructField) {
 
 // likely returns a value that the state has or would accept, for the types of which a random one would be refused.
 func (r *anyCommands) likely(of any) any {
-	t := r.tenantOrNone(r.owner)
+	t := r.TenantOrNone(r.owner)
 	switch of.(type) {
 	case id.Tenant:
 		return r.owner
 	case id.Host:
 		return r.host()
 	case id.Disk:
-		return pick(r.Rand, r.disks.Keys())
+		return pick(r.Rand, r.StoredDisks.Keys())
 	case id.Group:
-		return pick(r.Rand, t.groupNames.Values())
+		return pick(r.Rand, t.GroupNames.Values())
 	case id.VM:
-		return pick(r.Rand, t.vmNames.Values())
+		return pick(r.Rand, t.VMNames.Values())
 	case id.Version:
 		return id.Version(0)
 	case id.Epoch:
-		return r.ledger.Epoch() + id.Epoch(r.IntN(2))
+		return r.StoredLedger.Epoch() + id.Epoch(r.IntN(2))
 	case revision.Number:
 		return revision.Current
-	case TokenID:
-		return pick(r.Rand, slices.DeleteFunc(slices.Sorted(r.tokens.Keys()), func(t TokenID) bool { return t == r.operator }))
-	case Suspend:
-		return Suspend{Spared: HashToken("operator")}
-	case VMRef:
-		return VMRef{Name: r.vm}
-	case GroupRef:
+	case model.TokenID:
+		return pick(r.Rand, slices.DeleteFunc(slices.Sorted(r.StoredTokens.Keys()), func(t model.TokenID) bool { return t == r.operator }))
+	case apply.Suspend:
+		return apply.Suspend{Spared: model.HashToken("operator")}
+	case model.VMRef:
+		return model.VMRef{Name: r.vm}
+	case model.GroupRef:
 		return named(r.groupName(r.owner))
-	case SnapshotRef:
-		return SnapshotRef{Name: r.name("s")}
-	case ImportDisk:
-		imported := pick(r.Rand, []ImportDisk{{Upload: 1, Host: r.host(), SizeMiB: 100}, {Kept: pick(r.Rand, r.disks.Keys())}, {Snapshot: SnapshotRef{Name: r.name("s")}}})
+	case model.SnapshotRef:
+		return model.SnapshotRef{Name: r.name("s")}
+	case change.ImportDisk:
+		imported := pick(r.Rand, []change.ImportDisk{{Upload: 1, Host: r.host(), SizeMiB: 100}, {Kept: pick(r.Rand, r.StoredDisks.Keys())}, {Snapshot: model.SnapshotRef{Name: r.name("s")}}})
 		imported.VM.Name = r.vm
 		return imported
-	case RuleSpec:
+	case model.RuleSpec:
 		return r.rule(r.owner)
-	case BlockList:
+	case change.BlockList:
 		return *r.blocks()
-	case Quotas:
-		return DefaultQuotas()
+	case model.Quotas:
+		return model.DefaultQuotas()
 	case vm.Location:
 		return bucket
-	case Time:
-		return r.now + Time(r.IntN(500))
+	case model.Time:
+		return r.now + model.Time(r.IntN(500))
 	case time.Duration:
 		return time.Duration(r.IntN(3)) * 100 * time.Millisecond
-	case Role:
-		return pick(r.Rand, []Role{RoleTenant, RoleOperator})
-	case Size:
-		return Size{1 + r.IntN(3), 128 << r.IntN(3)}
+	case model.Role:
+		return pick(r.Rand, []model.Role{model.RoleTenant, model.RoleOperator})
+	case model.Size:
+		return model.Size{CPUs: 1 + r.IntN(3), MemoryMiB: 128 << r.IntN(3)}
 	case [32]byte:
-		return HashToken(r.name("s"))
+		return model.HashToken(r.name("s"))
 	case policy.Addr:
-		return pick(r.Rand, append(t.floating.Keys(), prefix(r.name("10.1.0.")+"/32").Addr, prefix(r.name("198.51.100.")+"/32").Addr))
+		return pick(r.Rand, append(t.Floating.Keys(), prefix(r.name("10.1.0.")+"/32").Addr, prefix(r.name("198.51.100.")+"/32").Addr))
 	case policy.Prefix:
 		return prefix(r.name(pick(r.Rand, []string{"10.1.0.", "203.0.113."})) + "/32")
 	}
@@ -164,11 +168,11 @@ func (r *anyCommands) fill(v reflect.Value, name string) {
 			}
 		}
 	default:
-		v.Set(reflect.ValueOf(r.IntN(4) * (1 + 149*set(strings.Contains(name, "MiB")))).Convert(v.Type()))
+		v.Set(reflect.ValueOf(r.IntN(4) * (1 + 149*model.CountTrue(strings.Contains(name, "MiB")))).Convert(v.Type()))
 	}
 }
 
-func (c *Command) kinds() (names []string) {
+func kindsIn(c *apply.Command) (names []string) {
 	add := func(union any, kinds []reflect.StructField) {
 		for _, kind := range kinds {
 			if !reflect.ValueOf(union).Elem().FieldByIndex(kind.Index).IsZero() {
@@ -203,8 +207,8 @@ func TestASaveAndLoadAfterAnyCommandChangesNothing(t *testing.T) {
 				c := r.next()
 				r.now++
 				c.At, c.Actor = r.now, r.operator
-				if refusal := applyWithTwin(t, r.State, c.Encode(), step%10 == 0 || c.RemoveHost != nil || c.DeleteTenant != nil); refusal == nil || refusal.Code != CodeInvalid {
-					for _, kind := range c.kinds() {
+				if refusal := applyWithTwin(t, r.Live, c.Encode(), step%10 == 0 || c.RemoveHost != nil || c.DeleteTenant != nil); refusal == nil || refusal.Code != model.CodeInvalid {
+					for _, kind := range kindsIn(&c) {
 						drawn.Store(kind, true)
 					}
 				}
@@ -214,13 +218,13 @@ func TestASaveAndLoadAfterAnyCommandChangesNothing(t *testing.T) {
 }
 
 // applyWithTwin gives a command to a state that has never been loaded, and to one that has just been.
-func applyWithTwin(t *testing.T, s *State, command []byte, thorough bool) *Error {
+func applyWithTwin(t *testing.T, s *Live, command []byte, thorough bool) *model.Error {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.Errorf("%v\n%s", cause, debug.Stack())
 		}
 		if t.Failed() {
-			t.Fatalf("at version %d, with %v: %s", s.ledger.Version(), must(Decode(command)).kinds(), must(cbor.Diagnose(marshal(must(Decode(command))))))
+			t.Fatalf("at version %d, with %v: %s", s.StoredLedger.Version(), kindsIn(must(apply.Decode(command))), must(cbor.Diagnose(model.Marshal(must(apply.Decode(command))))))
 		}
 	}()
 	same := func(what string, live, loaded any) {
@@ -230,12 +234,12 @@ func applyWithTwin(t *testing.T, s *State, command []byte, thorough bool) *Error
 	}
 	twin, before := reload(t, s), s.Freeze()
 	was := before.Fingerprint()
-	result := s.Apply(must(Decode(command)))
+	result := s.Apply(must(apply.Decode(command)))
 	equal(t, "the fingerprint of a state that was frozen before", before.Fingerprint(), was)
-	same("the difference in results", result, twin.Apply(must(Decode(command))))
+	same("the difference in results", result, twin.Apply(must(apply.Decode(command))))
 	equal(t, "the running hash", twin.Results(), s.Results())
 	equal(t, "the fingerprint that controllers compare", twin.Freeze().Fingerprint(), s.Fingerprint())
-	for _, h := range s.hostNames.All() {
+	for _, h := range s.HostNames.All() {
 		same("the difference in a host's orders", s.Assignment(h), twin.Assignment(h))
 	}
 	if thorough {
@@ -250,6 +254,6 @@ func applyWithTwin(t *testing.T, s *State, command []byte, thorough bool) *Error
 // Until a change is stored, the disk that its move stages has an id which a stray one may have too.
 func TestAnImportAfterAMoveInOneChangeIsRefused(t *testing.T) {
 	f := snapshotFixture(t)
-	f.must(Command{DiskReports: []DiskReport{{Host: f.hostIDs[0], Status: vm.DiskStatus{ID: unnamedDisk, Condition: vm.DiskPresent, Stray: true}}}})
-	f.refused(f.edits(moveTo("db", 0), Edit{ImportDisk: &ImportDisk{VM: VMRef{Name: "db"}, Upload: 1}}), CodeConflict, "being moved")
+	f.must(apply.Command{DiskReports: []model.DiskReport{{Host: f.hostIDs[0], Status: vm.DiskStatus{ID: store.UnnamedDisk, Condition: vm.DiskPresent, Stray: true}}}})
+	f.refused(f.edits(moveTo("db", 0), change.Edit{ImportDisk: &change.ImportDisk{VM: model.VMRef{Name: "db"}, Upload: 1}}), model.CodeConflict, "being moved")
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -11,8 +13,8 @@ import (
 // No change here grants anything, and no host acknowledges any.
 func TestKnownNarrowingIsRefusedInAVeryLongWindow(t *testing.T) {
 	const perGroup = 200
-	narrowed := func(by int) []RuleSpec {
-		rules := make([]RuleSpec, perGroup)
+	narrowed := func(by int) []model.RuleSpec {
+		rules := make([]model.RuleSpec, perGroup)
 		for i := range rules {
 			rules[i] = tcp(1, fmt.Sprintf("192.0.2.%d/32", i))
 			rules[i].Rule.Hi = uint16(60_000 - by)
@@ -22,10 +24,10 @@ func TestKnownNarrowingIsRefusedInAVeryLongWindow(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createGroup("a", narrowed(0)...), createVM("web", "a"))
 	f.clear(f.tenant)
-	var err *Error
+	var err *model.Error
 	for by := 1; err == nil && by <= rollout.WindowCap/perGroup+10; by++ {
-		err = f.run(f.edits(Edit{SetRules: &SetRules{Group: named("a"), Rules: narrowed(by)}})).Err
+		err = f.run(f.edits(change.Edit{SetRules: &change.SetRules{Group: named("a"), Rules: narrowed(by)}})).Err
 	}
-	equal(t, "the window is twice the cap", f.ledger.Edits(f.tenant) >= 2*rollout.WindowCap, true)
-	known.Issue(t, err != nil && err.Code == CodeWindowFull)
+	equal(t, "the window is twice the cap", f.StoredLedger.Edits(f.tenant) >= 2*rollout.WindowCap, true)
+	known.Issue(t, err != nil && err.Code == model.CodeWindowFull)
 }

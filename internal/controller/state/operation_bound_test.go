@@ -3,6 +3,9 @@ package state
 import (
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -11,18 +14,18 @@ func TestATenantsOpenConditionsAreBoundedTogether(t *testing.T) {
 	f.change(createVM("web"))
 	f.clear(f.tenant)
 	f.says(vm.Running)
-	var starts, deletes []Edit
-	for _, v := range f.change(Edit{CreateVM: &CreateVM{Count: MaxVMsPerChange}}).VMs {
-		starts, deletes = append(starts, Edit{StartVM: &VMRef{ID: v}}), append(deletes, Edit{DeleteVM: &VMRef{ID: v}})
+	var starts, deletes []change.Edit
+	for _, v := range f.change(change.Edit{CreateVM: &change.CreateVM{Count: model.MaxVMsPerChange}}).VMs {
+		starts, deletes = append(starts, change.Edit{StartVM: &model.VMRef{ID: v}}), append(deletes, change.Edit{DeleteVM: &model.VMRef{ID: v}})
 	}
-	again := &Command{Actor: f.operator, At: f.now, Change: &Change{Tenant: f.tenant, Edits: starts}}
-	for range maxOpenConditions/MaxVMsPerChange - 1 {
+	again := &apply.Command{Actor: f.operator, At: f.now, Change: &change.Change{Tenant: f.tenant, Edits: starts}}
+	for range change.MaxOpenConditions/model.MaxVMsPerChange - 1 {
 		if err := f.Apply(again).Err; err != nil {
 			t.Fatal(err)
 		}
 	}
-	for name, s := range map[string]*State{"the state": f.State, "its snapshot": reload(t, f.State)} {
-		if _, err := s.DryRun(again); err == nil || err.Code != CodeWindowFull {
+	for name, s := range map[string]*Live{"the state": f.Live, "its snapshot": reload(t, f.Live)} {
+		if _, err := again.DryRun(s.View); err == nil || err.Code != model.CodeWindowFull {
 			t.Errorf("past the bound, %s gave %v", name, err)
 		}
 	}
@@ -31,5 +34,5 @@ func TestATenantsOpenConditionsAreBoundedTogether(t *testing.T) {
 	f.change(deletes...)
 	f.clear(f.tenant)
 	f.change(startWeb)
-	equal(t, "the conditions left", f.operations.openCount.Get(f.tenant), 3)
+	equal(t, "the conditions left", f.Operations.OpenCount.Get(f.tenant), 3)
 }

@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // step applies a command as a run of its own.
-func (f *fixture) step(c Command) Result {
+func (f *fixture) step(c apply.Command) model.Result {
 	c.Actor = f.operator
 	defer f.Freeze()
 	return f.Apply(&c)
@@ -18,19 +21,19 @@ func (f *fixture) step(c Command) Result {
 
 func (f *fixture) enforce() {
 	for range 2 {
-		now := f.ledger.Version()
-		f.step(Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: now, Opened: now}}}})
+		now := f.StoredLedger.Version()
+		f.step(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: now, Opened: now}}}})
 	}
 }
 
 // cycle takes a VM through its create, its report and its delete, and has each enforced.
-func (f *fixture) cycle(create CreateVM) {
-	made := f.step(f.edits(Edit{CreateVM: &create}))
+func (f *fixture) cycle(create change.CreateVM) {
+	made := f.step(f.edits(change.Edit{CreateVM: &create}))
 	equal(f.t, "refusal", made.Err, nil)
 	v := f.FindVM(made.VMs[0])
 	f.enforce()
-	f.step(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}}}})
-	f.step(f.edits(Edit{DeleteVM: &VMRef{ID: v.ID}}))
+	f.step(apply.Command{Reports: []model.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}}}})
+	f.step(f.edits(change.Edit{DeleteVM: &model.VMRef{ID: v.ID}}))
 	f.enforce()
 }
 
@@ -40,14 +43,14 @@ func BenchmarkPlacement(b *testing.B) {
 		b.Run(fmt.Sprintf("%d hosts, %d VMs", size.hosts, size.vms), func(b *testing.B) {
 			f := newFixture(b, size.hosts, "10.0.0.0/12")
 			for i, h := range f.hostIDs {
-				f.must(Command{UpdateHost: &UpdateHost{Host: h, Zone: fmt.Sprint("z", i%3)}})
+				f.must(apply.Command{UpdateHost: &apply.UpdateHost{Host: h, Zone: fmt.Sprint("z", i%3)}})
 			}
-			quotas := DefaultQuotas()
+			quotas := model.DefaultQuotas()
 			quotas.VMs, quotas.CPUs, quotas.MemoryMiB, quotas.MembersPerGroup, quotas.Floating = 50_000, 50_000, 1<<30, 50_000, new(10)
-			f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
-			f.must(Command{AddPool: &AddPool{Prefix: prefix("198.18.0.0/16"), Floating: true}})
-			for range size.vms / MaxVMsPerChange {
-				f.change(createVMs("", MaxVMsPerChange))
+			f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}})
+			f.must(apply.Command{AddPool: &apply.AddPool{Prefix: prefix("198.18.0.0/16"), Floating: true}})
+			for range size.vms / model.MaxVMsPerChange {
+				f.change(createVMs("", model.MaxVMsPerChange))
 			}
 			f.clear(id.Fleet, f.tenant)
 			run := func(name string, do func()) {
@@ -57,18 +60,18 @@ func BenchmarkPlacement(b *testing.B) {
 					}
 				})
 			}
-			run("plain", func() { f.cycle(CreateVM{}) })
-			run("in a zone", func() { f.cycle(CreateVM{Zone: "z1"}) })
-			for members, spread := range map[int]Spread{2: {"few", true}, MaxSpreadVMs - 1: {"many", false}} {
-				f.change(Edit{CreateVM: &CreateVM{Count: members, Spread: spread}})
-				run("spread over "+spread.Over(), func() { f.cycle(CreateVM{Spread: spread}) })
+			run("plain", func() { f.cycle(change.CreateVM{}) })
+			run("in a zone", func() { f.cycle(change.CreateVM{Zone: "z1"}) })
+			for members, spread := range map[int]model.Spread{2: {Group: "few", OverZones: true}, model.MaxSpreadVMs - 1: {Group: "many", OverZones: false}} {
+				f.change(change.Edit{CreateVM: &change.CreateVM{Count: members, Spread: spread}})
+				run("spread over "+spread.Over(), func() { f.cycle(change.CreateVM{Spread: spread}) })
 			}
 			run("refused", func() {
-				equal(b, "refusal", f.step(f.edits(Edit{CreateVM: &CreateVM{Size: Size{CPUs: 65}}})).Err.Code, CodeNoCapacity)
+				equal(b, "refusal", f.step(f.edits(change.Edit{CreateVM: &change.CreateVM{Size: model.Size{CPUs: 65}}})).Err.Code, model.CodeNoCapacity)
 			})
 			run("floating", func() {
-				taken := f.step(f.edits(Edit{Take: &Take{}}))
-				f.step(f.edits(Edit{Release: &taken.Floating[0]}))
+				taken := f.step(f.edits(change.Edit{Take: &change.Take{}}))
+				f.step(f.edits(change.Edit{Release: &taken.Floating[0]}))
 				f.enforce()
 			})
 		})
@@ -86,13 +89,13 @@ func BenchmarkJob(b *testing.B) {
 				b.StartTimer()
 				var versions []id.Version
 				for n := range vms {
-					made := f.step(f.edits(Edit{CreateVM: &CreateVM{}}))
+					made := f.step(f.edits(change.Edit{CreateVM: &change.CreateVM{}}))
 					v := f.FindVM(made.VMs[0])
-					f.step(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}}}})
+					f.step(apply.Command{Reports: []model.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}}}})
 					versions = append(versions, made.Version)
 					if n >= behind && n%perRound == 0 {
 						upTo := versions[n-behind]
-						f.step(Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: upTo, Opened: upTo}}}})
+						f.step(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: upTo, Opened: upTo}}}})
 					}
 				}
 			}

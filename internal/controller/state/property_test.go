@@ -12,6 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -23,7 +27,7 @@ import (
 type randomCommands struct {
 	*fixture
 	*rand.Rand
-	last Command
+	last apply.Command
 	// guestShare is the weight of guestCommand, against 115 for all other commands.
 	guestShare int
 }
@@ -36,65 +40,65 @@ func pick[T any](r *rand.Rand, items []T) (item T) {
 }
 
 func (r *randomCommands) name(prefix string) string { return fmt.Sprint(prefix, r.IntN(4)) }
-func (r *randomCommands) host() id.Host             { return pick(r.Rand, r.hostNames.Values()) }
+func (r *randomCommands) host() id.Host             { return pick(r.Rand, r.HostNames.Values()) }
 
 func (r *randomCommands) groupName(t id.Tenant) string {
 	if r.IntN(10) == 0 || t == 0 {
 		return r.name("g")
 	}
-	return pick(r.Rand, r.tenants.Get(t).groupNames.Keys())
+	return pick(r.Rand, r.StoredTenants.Get(t).GroupNames.Keys())
 }
 
-func (r *randomCommands) rule(t id.Tenant) RuleSpec {
+func (r *randomCommands) rule(t id.Tenant) model.RuleSpec {
 	spec := tcp(uint16(r.IntN(2)), pick(r.Rand, []string{"10.0.0.0/8", r.groupName(t)}))
 	spec.Term = r.term()
 	return spec
 }
 
-func (r *randomCommands) term() Term {
-	return pick(r.Rand, []Term{{}, {}, {}, {Life: 40 * time.Millisecond}, {Expires: Date(r.now) + Date(r.IntN(100)-5)}})
+func (r *randomCommands) term() model.Term {
+	return pick(r.Rand, []model.Term{{}, {}, {}, {Life: 40 * time.Millisecond}, {Expires: model.Date(r.now) + model.Date(r.IntN(100)-5)}})
 }
 
-func (r *randomCommands) blocks() *BlockList {
+func (r *randomCommands) blocks() *change.BlockList {
 	l := blocks(r.name("192.0.2.")+"/32", r.name("192.0.")+".0/24")
 	l.Blocks, l.Shorten, l.IfPresent = l.Blocks[r.IntN(2):], r.IntN(2) == 0, r.IntN(2) == 0
-	l.Blocks[0].Term, l.By, l.Set = r.term(), pick(r.Rand, []Role{"", RoleTenant}), pick(r.Rand, []RuleSetID{"", "x"})
+	l.Blocks[0].Term, l.By, l.Set = r.term(), pick(r.Rand, []model.Role{"", model.RoleTenant}), pick(r.Rand, []model.RuleSetID{"", "x"})
 	return l
 }
 
-func (r *randomCommands) edit(t id.Tenant) Edit {
-	g, v := r.groupName(t), VMRef{Name: r.name("v")}
+func (r *randomCommands) edit(t id.Tenant) change.Edit {
+	g, v := r.groupName(t), model.VMRef{Name: r.name("v")}
 	if t != 0 && r.IntN(10) > 0 {
-		v.Name = pick(r.Rand, r.tenants.Get(t).vmNames.Keys())
+		v.Name = pick(r.Rand, r.StoredTenants.Get(t).VMNames.Keys())
 	}
 	var floating policy.Addr
 	if t != 0 {
-		floating = pick(r.Rand, r.tenants.Get(t).floating.Keys())
+		floating = pick(r.Rand, r.StoredTenants.Get(t).Floating.Keys())
 	}
-	return pick(r.Rand, []Edit{
+	return pick(r.Rand, []change.Edit{
 		createGroup(r.name("g"), r.rule(t)), renameGroup(g, r.name("g")), deleteGroup(g),
 		addRule(g, r.rule(t)), addRule(g, r.rule(t)), removeRule(g, r.rule(t)),
-		{SetRules: &SetRules{Group: named(g), Rules: []RuleSpec{r.rule(t), r.rule(t)}[:r.IntN(3)]}},
-		{PutRuleSet: &PutRuleSet{Group: named(g), Set: pick(r.Rand, []RuleSetID{"x", "y", OwnRuleSet}), Rules: []RuleSpec{r.rule(t), r.rule(t)}[:r.IntN(3)]}},
-		{DeleteRuleSet: &DeleteRuleSet{Group: named(g), Set: pick(r.Rand, []RuleSetID{"x", "y", OwnRuleSet})}},
+		{SetRules: &change.SetRules{Group: named(g), Rules: []model.RuleSpec{r.rule(t), r.rule(t)}[:r.IntN(3)]}},
+		{PutRuleSet: &change.PutRuleSet{Group: named(g), Set: pick(r.Rand, []model.RuleSetID{"x", "y", model.OwnRuleSet}), Rules: []model.RuleSpec{r.rule(t), r.rule(t)}[:r.IntN(3)]}},
+		{DeleteRuleSet: &change.DeleteRuleSet{Group: named(g), Set: pick(r.Rand, []model.RuleSetID{"x", "y", model.OwnRuleSet})}},
 		addMember(g, v.Name), removeMember(g, v.Name), createVM(r.name("v"), g), createVMs("", 2), deleteVM(v.Name), deleteVM(v.Name),
-		{CreateVM: &CreateVM{Size: Size{CPUs: 20}, Image: "disk", Host: r.host(), Labels: map[string]string{"a": "b", "c": "d"}}},
-		{UpdateVM: &UpdateVM{VM: v, Name: new(r.name("v")), Groups: new([]GroupRef(nil))}},
-		{UpdateVM: &UpdateVM{VM: v, Size: &Size{CPUs: 1 + r.IntN(40)}}},
-		{CreateVM: &CreateVM{Image: "disk", DiskMiB: 100 * r.IntN(4)}},
-		pick(r.Rand, []Edit{{ResetDisk: &v}, {UpdateVM: &UpdateVM{VM: v, DiskMiB: 100 * r.IntN(6)}}}),
+		{CreateVM: &change.CreateVM{Size: model.Size{CPUs: 20}, Image: "disk", Host: r.host(), Labels: map[string]string{"a": "b", "c": "d"}}},
+		{UpdateVM: &change.UpdateVM{VM: v, Name: new(r.name("v")), Groups: new([]model.GroupRef(nil))}},
+		{UpdateVM: &change.UpdateVM{VM: v, Size: &model.Size{CPUs: 1 + r.IntN(40)}}},
+		{CreateVM: &change.CreateVM{Image: "disk", DiskMiB: 100 * r.IntN(4)}},
+		pick(r.Rand, []change.Edit{{ResetDisk: &v}, {UpdateVM: &change.UpdateVM{VM: v, DiskMiB: 100 * r.IntN(6)}}}),
 		{StartVM: &v}, {StopVM: &v}, {RebootVM: &v},
-		{AddBlocks: r.blocks()}, pick(r.Rand, []Edit{{RemoveBlocks: r.blocks()}, {SetBlocks: r.blocks()}}),
-		{MoveVM: &MoveVM{VM: v, Host: pick(r.Rand, []id.Host{0, r.host()}), LoseDisk: true}},
-		pick(r.Rand, []Edit{{Cut: &Cut{VM: &v}}, {Lift: &Lift{VM: &v}}, {Cut: &Cut{Reason: r.name("why")}}, {Lift: &Lift{}}, {Lift: &Lift{}}}),
-		{Take: &Take{VM: pick(r.Rand, []*VMRef{nil, &v})}}, {Attach: &Attach{floating, v}},
-		pick(r.Rand, []Edit{{Detach: &floating}, {Release: &floating}, {Release: &floating}}),
+		{AddBlocks: r.blocks()}, pick(r.Rand, []change.Edit{{RemoveBlocks: r.blocks()}, {SetBlocks: r.blocks()}}),
+		{MoveVM: &change.MoveVM{VM: v, Host: pick(r.Rand, []id.Host{0, r.host()}), LoseDisk: true}},
+		pick(r.Rand, []change.Edit{{Cut: &change.Cut{VM: &v}}, {Lift: &change.Lift{VM: &v}}, {Cut: &change.Cut{Reason: r.name("why")}}, {Lift: &change.Lift{}}, {Lift: &change.Lift{}}}),
+		{Take: &change.Take{VM: pick(r.Rand, []*model.VMRef{nil, &v})}}, {Attach: &change.Attach{Addr: floating, VM: v}},
+		pick(r.Rand, []change.Edit{{Detach: &floating}, {Release: &floating}, {Release: &floating}}),
 	})
 }
 
-func (r *randomCommands) next() Command {
-	t, h, now := pick(r.Rand, r.tenantNames.Values()), r.host(), r.ledger.Version()
-	var c Command
+func (r *randomCommands) next() apply.Command {
+	t, h, now := pick(r.Rand, r.TenantNames.Values()), r.host(), r.StoredLedger.Version()
+	var c apply.Command
 	switch n := r.IntN(115 + r.guestShare); {
 	case n >= 115:
 		return r.guestCommand()
@@ -103,48 +107,48 @@ func (r *randomCommands) next() Command {
 	case n >= 100:
 		return r.diskCommand(h)
 	case n < 58:
-		c.Change = &Change{Tenant: t}
+		c.Change = &change.Change{Tenant: t}
 		for range 1 + r.IntN(2)*r.IntN(4) {
 			c.Change.Edits = append(c.Change.Edits, r.edit(t))
 		}
 	case n < 73:
 		upTo := now - id.Version(r.IntN(4))
-		target := pick(r.Rand, append(r.ledger.Tenants(), id.Fleet))
-		return Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: target, Cleared: upTo, Opened: upTo}}}}
+		target := pick(r.Rand, append(r.StoredLedger.Tenants(), id.Fleet))
+		return apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: target, Cleared: upTo, Opened: upTo}}}}
 	case n < 79:
-		return Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: r.ledger.Host(h).Latest}}}
+		return apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: r.StoredLedger.Host(h).Latest}}}
 	case n < 81:
 		var sessions []rollout.SessionRef
-		for _, s := range r.ledger.Host(h).Sessions {
+		for _, s := range r.StoredLedger.Host(h).Sessions {
 			sessions = append(sessions, rollout.SessionRef{Host: h, Session: s.ID})
 		}
-		return Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
+		return apply.Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
 	case n < 85:
-		if v := pick(r.Rand, byKey(&r.vms)); v != nil {
-			return Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
+		if v := pick(r.Rand, store.ByKey(&r.StoredVMs)); v != nil {
+			return apply.Command{Reports: []model.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
 		}
 	case n < 88:
 		return r.last
 	default:
-		c = pick(r.Rand, []Command{
-			{CreateTenant: &CreateTenant{Name: r.name("t")}}, {CreateTenant: &CreateTenant{Name: r.name("t")}},
-			{DeleteTenant: &DeleteTenant{Tenant: pick(r.Rand, []id.Tenant{t, 1})}},
-			{SetQuotas: &SetQuotas{Tenant: t, Quotas: Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil, new(500), nil, nil, new(4)}}},
-			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
-			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
-			{SetAPICertificate: &SetAPICertificate{[]*APICertificate{nil, {Chain: "chain", Key: "key", Names: []string{"api.example.com"}, NotAfter: r.Int64N(1 << 32)}}[r.IntN(2)]}},
-			{DefaultBlocks: &EditDefaultBlocks{Blocks: r.blocks().Blocks, Remove: r.IntN(2) == 0}},
-			{DrainHost: &DrainHost{Host: h, LoseDisks: r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
-			{EnrolHost: &EnrolHost{Name: r.name("h"), Capacity: Size{32, 8192}}},
-			{RemoveHost: &HostCommand{pick(r.Rand, r.hostNames.Values()[1:])}},
-			{AddPool: &AddPool{Prefix: prefix(r.name("10.1.0.") + "/32")}},
-			{AddPool: &AddPool{Prefix: prefix(r.name("203.0.113.") + "/32"), Floating: true}},
-			{RemovePool: &RemovePool{prefix(r.name("10.1.0.") + "/32")}}, {RemovePool: &RemovePool{prefix(r.name("203.0.113.") + "/32")}},
-			{AddImage: &Image{Name: "disk", URL: "https://images.example/disk", SHA256: HashToken("disk")}}, {RemoveImage: &RemoveImage{"disk"}},
-			{PutController: &Controller{Node: 1, Name: "c", APIAddr: "c:1", HostsAddr: r.name("192.0.2.") + ":2", PeerAddr: "c:3"}},
+		c = pick(r.Rand, []apply.Command{
+			{CreateTenant: &apply.CreateTenant{Name: r.name("t")}}, {CreateTenant: &apply.CreateTenant{Name: r.name("t")}},
+			{DeleteTenant: &apply.DeleteTenant{Tenant: pick(r.Rand, []id.Tenant{t, 1})}},
+			{SetQuotas: &apply.SetQuotas{Tenant: t, Quotas: model.Quotas{VMs: 6, CPUs: 90, MemoryMiB: 1 << 20, Groups: 4, Rules: 8, RulesPerGroup: 2, GroupsPerVM: 2, MembersPerGroup: 3, Floating: new(2), TextMiB: nil, DiskMiB: new(500), Snapshots: nil, SnapshotMiB: nil, Blocks: new(4)}}},
+			{CreateToken: &apply.CreateToken{Role: model.RoleTenant, Tenant: t, Hash: model.HashToken(r.name("s")), Expires: r.now + 50}},
+			{CordonHost: &apply.CordonHost{Host: h, Cordoned: false}}, {CordonHost: &apply.CordonHost{Host: h, Cordoned: false}},
+			{SetAPICertificate: &apply.SetAPICertificate{Certificate: []*model.APICertificate{nil, {Chain: "chain", Key: "key", Names: []string{"api.example.com"}, NotAfter: r.Int64N(1 << 32)}}[r.IntN(2)]}},
+			{DefaultBlocks: &apply.EditDefaultBlocks{Blocks: r.blocks().Blocks, Remove: r.IntN(2) == 0}},
+			{DrainHost: &apply.DrainHost{Host: h, LoseDisks: r.IntN(2) == 0}}, {DeclareHostOff: &apply.HostCommand{Host: h}},
+			{EnrolHost: &apply.EnrolHost{Name: r.name("h"), Capacity: model.Size{CPUs: 32, MemoryMiB: 8192}}},
+			{RemoveHost: &apply.HostCommand{Host: pick(r.Rand, r.HostNames.Values()[1:])}},
+			{AddPool: &apply.AddPool{Prefix: prefix(r.name("10.1.0.") + "/32")}},
+			{AddPool: &apply.AddPool{Prefix: prefix(r.name("203.0.113.") + "/32"), Floating: true}},
+			{RemovePool: &apply.RemovePool{Prefix: prefix(r.name("10.1.0.") + "/32")}}, {RemovePool: &apply.RemovePool{Prefix: prefix(r.name("203.0.113.") + "/32")}},
+			{AddImage: &model.Image{Name: "disk", URL: "https://images.example/disk", SHA256: model.HashToken("disk")}}, {RemoveImage: &apply.RemoveImage{Name: "disk"}},
+			{PutController: &model.Controller{Node: 1, Name: "c", APIAddr: "c:1", HostsAddr: r.name("192.0.2.") + ":2", PeerAddr: "c:3"}},
 		})
 	}
-	c.Request = RequestID{After: now, Nonce: r.Uint64()}
+	c.Request = model.RequestID{After: now, Nonce: r.Uint64()}
 	if r.IntN(3) == 0 {
 		c.IdempotencyKey = fmt.Sprint(r.IntN(1000))
 		c.Digest = r.Uint64()
@@ -153,41 +157,41 @@ func (r *randomCommands) next() Command {
 	return c
 }
 
-func (r *randomCommands) diskCommand(h id.Host) Command {
-	d := cmp.Or(pick(r.Rand, r.disks.Values()), &Disk{ID: 1, Host: h})
+func (r *randomCommands) diskCommand(h id.Host) apply.Command {
+	d := cmp.Or(pick(r.Rand, r.StoredDisks.Values()), &model.Disk{ID: 1, Host: h})
 	status := vm.DiskStatus{ID: d.ID, Condition: vm.DiskCondition(1 + r.IntN(4)), Generation: vm.Generation(r.IntN(9)), SizeMiB: 200, BaseMiB: 20, Shared: vm.ImageKey(r.IntN(2))}
-	return pick(r.Rand, []Command{
-		{DiskReports: []DiskReport{{Host: d.Host, Status: status}}}, {DiskReports: []DiskReport{{Host: d.Host, Status: status}}},
-		{DiskReports: []DiskReport{{Host: h, Status: vm.DiskStatus{ID: id.Disk(1 + r.IntN(3)), Condition: vm.DiskPresent, Stray: true}}}},
-		{Note: &HostNote{Host: h, Kind: pick(r.Rand, []vm.Kind{vm.Guests, vm.Namespaces}), Store: vm.StoreStatus{ID: id.Store(r.IntN(8)) & 4, HoldsMiB: 2000}}},
-		{AddImage: &Image{Name: "disk", URL: "https://images.example/disk", SHA256: HashToken("disk")}},
-		{DeleteDisk: &DeleteDisk{Disk: d.ID}, Request: RequestID{After: r.ledger.Version(), Nonce: r.Uint64()}},
+	return pick(r.Rand, []apply.Command{
+		{DiskReports: []model.DiskReport{{Host: d.Host, Status: status}}}, {DiskReports: []model.DiskReport{{Host: d.Host, Status: status}}},
+		{DiskReports: []model.DiskReport{{Host: h, Status: vm.DiskStatus{ID: id.Disk(1 + r.IntN(3)), Condition: vm.DiskPresent, Stray: true}}}},
+		{Note: &model.HostNote{Host: h, Kind: pick(r.Rand, []vm.Kind{vm.Guests, vm.Namespaces}), Store: vm.StoreStatus{ID: id.Store(r.IntN(8)) & 4, HoldsMiB: 2000}}},
+		{AddImage: &model.Image{Name: "disk", URL: "https://images.example/disk", SHA256: model.HashToken("disk")}},
+		{DeleteDisk: &apply.DeleteDisk{Disk: d.ID}, Request: model.RequestID{After: r.StoredLedger.Version(), Nonce: r.Uint64()}},
 	})
 }
 
-func checkDisks(t *testing.T, s *State) {
+func checkDisks(t *testing.T, s *Live) {
 	reserved, counted := map[id.Host]int{}, map[string]bool{}
 	reserve := func(on id.Host, sizeMiB, baseMiB int, shared vm.ImageKey) {
 		base := fmt.Sprint(on, shared, baseMiB)
-		reserved[on] += vm.LayerRoomMiB(sizeMiB) + baseMiB*set(shared == 0 || !counted[base])
+		reserved[on] += vm.LayerRoomMiB(sizeMiB) + baseMiB*model.CountTrue(shared == 0 || !counted[base])
 		counted[base] = true
 	}
 	staged := 0
-	for _, d := range s.disks.All() {
+	for _, d := range s.StoredDisks.All() {
 		if d.State != vm.DiskDeleting {
 			reserve(d.Host, d.SizeMiB, d.BaseMiB, d.Shared)
 		}
 		v := s.FindVM(d.VM)
 		if d.State == vm.DiskStaged {
 			staged++
-			equal(t, "a staged disk is its VM's next, and is indexed", v != nil && v.NextDisk == d.ID && s.staged.Get(d.ID) == d, true)
+			equal(t, "a staged disk is its VM's next, and is indexed", v != nil && v.NextDisk == d.ID && s.Staged.Get(d.ID) == d, true)
 		}
 		equal(t, "a disk in use is its VM's", !d.InUse() || v != nil && v.Disk == d.ID, true)
 	}
-	equal(t, "staged disks", s.staged.Len(), staged)
-	for _, v := range s.vms.All() {
+	equal(t, "staged disks", s.Staged.Len(), staged)
+	for _, v := range s.StoredVMs.All() {
 		equal(t, "a VM has a disk if it has an image or a snapshot", v.Disk != 0, v.Image != "" || v.Snapshot != 0)
-		equal(t, "a VM has a next disk if it is in a transfer", s.staged.Get(v.NextDisk) != nil, v.Transfer != Transfer{})
+		equal(t, "a VM has a next disk if it is in a transfer", s.Staged.Get(v.NextDisk) != nil, v.Transfer != model.Transfer{})
 		if r := v.Rescue; r != nil && r.SizeMiB != 0 {
 			reserve(v.Host, r.SizeMiB, r.BaseMiB, r.Shared)
 		}
@@ -195,7 +199,7 @@ func checkDisks(t *testing.T, s *State) {
 			equal(t, "a VM's disk", fmt.Sprint(d.InUse(), d.Host, d.Tenant, d.VM, d.SizeMiB), fmt.Sprint(true, v.Host, v.Tenant, v.ID, v.DiskMiB))
 		}
 	}
-	for _, h := range s.hosts.All() {
+	for _, h := range s.StoredHosts.All() {
 		equal(t, "a host's reserved room", h.ReservedMiB, reserved[h.ID])
 	}
 }
@@ -208,25 +212,25 @@ func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
 // refused command. It must still give the same results and the same bytes.
 // Another is loaded with it, and skips nothing. It must refuse alike, or voters would halt.
 func TestRandomHistories(t *testing.T) {
-	outcomes, reached := map[Code]int{}, map[string]bool{}
+	outcomes, reached := map[model.Code]int{}, map[string]bool{}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRandomCommands(t, seed)
 			if seed >= 8 {
 				r.addGuests()
 			}
-			twin, voter := reload(t, r.State), reload(t, r.State)
+			twin, voter := reload(t, r.Live), reload(t, r.Live)
 			var held func(io.Writer) error
 			var heldBytes []byte
 			for step := range 1200 {
 				c := r.next()
 				c.Actor, c.At = r.operator, r.now+1
-				_, dryErr := r.Freeze().DryRun(&c)
+				_, dryErr := c.DryRun(r.Freeze())
 				if r.guard.Spent() {
 					r.guard = cowtest.Guard{}
 				}
-				checkCapacity := watchCapacity(t, r.State, &c)
-				drift := twin.results - r.results
+				checkCapacity := watchCapacity(t, r.Live, &c)
+				drift := twin.StoredResults - r.StoredResults
 				got := r.run(c)
 				checkCapacity()
 				if repeated := voter.Apply(&c); voter.Results() != r.Results() {
@@ -235,14 +239,14 @@ func TestRandomHistories(t *testing.T) {
 				if got.Err != nil {
 					outcomes[got.Err.Code]++
 					skipRefused(twin, c, got.Err)
-					twin.results = r.results + drift // Its stand-in may be refused for another reason.
+					twin.StoredResults = r.StoredResults + drift // Its stand-in may be refused for another reason.
 				} else if want := twin.Apply(&c); !reflect.DeepEqual(got, want) {
 					t.Fatalf("step %d: the twins answered %+v and %+v", step, got, want)
 				}
-				if c.Change != nil && c.IdempotencyKey == "" && (got.Err == nil || got.Err.Code != CodeDuplicate) && !reflect.DeepEqual(dryErr, got.Err) {
+				if c.Change != nil && c.IdempotencyKey == "" && (got.Err == nil || got.Err.Code != model.CodeDuplicate) && !reflect.DeepEqual(dryErr, got.Err) {
 					t.Fatalf("step %d: the dry run said %v, and the change %v", step, dryErr, got.Err)
 				}
-				checkIndexes(t, r.State)
+				checkIndexes(t, r.Live)
 				r.noteStages(reached)
 				if r.IntN(40) > 0 {
 					continue
@@ -253,11 +257,11 @@ func TestRandomHistories(t *testing.T) {
 						t.Fatalf("step %d: later commands changed a snapshot (%v)", step, err)
 					}
 				}
-				held, heldBytes = r.Snapshot(), snapshot(t, r.State)
+				held, heldBytes = r.Snapshot(), snapshot(t, r.Live)
 				if !bytes.Equal(heldBytes, snapshot(t, twin)) {
 					t.Fatalf("step %d: the twins differ", step)
 				}
-				twin, voter = reload(t, r.State), reload(t, r.State)
+				twin, voter = reload(t, r.Live), reload(t, r.Live)
 				checkIndexes(t, twin)
 			}
 		})
@@ -267,9 +271,9 @@ func TestRandomHistories(t *testing.T) {
 			t.Errorf("no history reached the stage %q", stage)
 		}
 	}
-	for _, code := range []Code{
-		CodeNotFound, CodeNameTaken, CodeInUse, CodeConflict, CodeQuota, CodeKeyReused,
-		CodeWouldLoseDisks, CodeNoCapacity, CodePoolDry, CodeDuplicate,
+	for _, code := range []model.Code{
+		model.CodeNotFound, model.CodeNameTaken, model.CodeInUse, model.CodeConflict, model.CodeQuota, model.CodeKeyReused,
+		model.CodeWouldLoseDisks, model.CodeNoCapacity, model.CodePoolDry, model.CodeDuplicate,
 	} {
 		if outcomes[code] == 0 {
 			t.Errorf("no command was refused with %s", code)
@@ -278,35 +282,35 @@ func TestRandomHistories(t *testing.T) {
 }
 
 // checkIndexes works every index, and the ledger's tables, out again from the records.
-func checkIndexes(t *testing.T, s *State) {
+func checkIndexes(t *testing.T, s *Live) {
 	t.Helper()
 	checkDisks(t, s)
 	checkDebts(t, s)
-	usage, used, members := checkSnapshots(t, s), map[id.Host]Size{}, map[id.Group]int{}
+	usage, used, members := checkSnapshots(t, s), map[id.Host]model.Size{}, map[id.Group]int{}
 	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
-	for _, g := range byKey(&s.groups) {
+	for _, g := range store.ByKey(&s.StoredGroups) {
 		u := usage[g.Tenant]
 		u.Groups, u.Rules = u.Groups+1, u.Rules+len(g.Rules)
 		usage[g.Tenant] = u
 		equal(t, "group by name", s.Group(g.Tenant, named(g.Name)), g)
 		var live []policy.Rule
-		for _, r := range s.ledger.Table(g.Tenant).Rules(g.ID) {
+		for _, r := range s.StoredLedger.Table(g.Tenant).Rules(g.ID) {
 			if r.To == id.Forever {
 				live = append(live, r.Rule)
 			}
 		}
 		slices.SortFunc(live, policy.Rule.Compare)
-		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.tenants.Get(g.Tenant).Quarantines) > 0, true)
-		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.tenants.Get(g.Tenant).Quarantines) == 0, true)
+		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.StoredTenants.Get(g.Tenant).Quarantines) > 0, true)
+		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.StoredTenants.Get(g.Tenant).Quarantines) == 0, true)
 		for _, r := range live {
-			equal(t, "the ledger has the rule's end", s.ledger.Table(g.Tenant).Deadline(g.ID, r), policy.Time(g.Expires(r)))
+			equal(t, "the ledger has the rule's end", s.StoredLedger.Table(g.Tenant).Deadline(g.ID, r), policy.Time(g.Expires(r)))
 		}
-		due := expiringGroup{g.nextDeadline(), g.ID, g.Tenant}
-		equal(t, "a group is on its tenant's agenda", slices.Contains(slices.Collect(s.groupAgenda.items.All()), dated[expiringGroup]{g.Tenant, due.at, due}) && slices.Contains(s.groupAgenda.tenantsDue(due.at), g.Tenant), due.at != 0)
-		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.expiringGroups.All()), due), g.nextDeadline() != 0)
+		due := store.ExpiringGroup{At: g.NextDeadline(), Group: g.ID, Tenant: g.Tenant}
+		equal(t, "a group is on its tenant's agenda", slices.Contains(slices.Collect(s.GroupAgenda.Items.All()), store.Dated[store.ExpiringGroup]{Tenant: g.Tenant, At: due.At, Item: due}) && slices.Contains(s.GroupAgenda.TenantsDue(due.At), g.Tenant), due.At != 0)
+		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.ExpiringGroups.All()), due), g.NextDeadline() != 0)
 		for _, r := range g.Rules {
 			if r.Peer != 0 {
-				equal(t, "a rule's peer exists", s.Group(g.Tenant, GroupRef{ID: r.Peer}) != nil, true)
+				equal(t, "a rule's peer exists", s.Group(g.Tenant, model.GroupRef{ID: r.Peer}) != nil, true)
 				if referrers[r.Peer] == nil {
 					referrers[r.Peer] = map[id.Group]int{}
 				}
@@ -314,18 +318,18 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 	}
-	for _, v := range byKey(&s.vms) {
+	for _, v := range store.ByKey(&s.StoredVMs) {
 		u := usage[v.Tenant]
-		u.VMs, u.Size = u.VMs+1, u.plus(v.taken())
-		u.TextBytes += v.textBytes()
-		u.DiskMiB += v.DiskMiB + cmp.Or(v.Rescue, &Rescue{}).SizeMiB
+		u.VMs, u.Size = u.VMs+1, u.Plus(v.Taken())
+		u.TextBytes += v.TextBytes()
+		u.DiskMiB += v.DiskMiB + cmp.Or(v.Rescue, &model.Rescue{}).SizeMiB
 		if to := v.Transfer.To; to != 0 {
-			used[to] = used[to].plus(v.Size.withOverhead())
+			used[to] = used[to].Plus(v.Size.WithOverhead())
 		}
-		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.footprint())
-		equal(t, "VM by name", s.VM(v.Tenant, VMRef{Name: v.Name}), v)
-		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts.Get(v.Host)), v), true)
-		spans := s.ledger.Table(v.Tenant).Spans(v.Addr)
+		usage[v.Tenant], used[v.Host] = u, used[v.Host].Plus(v.Footprint())
+		equal(t, "VM by name", s.VM(v.Tenant, model.VMRef{Name: v.Name}), v)
+		equal(t, "VM on its host", slices.Contains(s.VMsOn(s.StoredHosts.Get(v.Host)), v), true)
+		spans := s.StoredLedger.Table(v.Tenant).Spans(v.Addr)
 		last := spans[len(spans)-1]
 		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.GroupsInForce()), true)
 		equal(t, "the ledger has its floating address", last.Floating, v.Floating)
@@ -336,11 +340,11 @@ func checkIndexes(t *testing.T, s *State) {
 		}
 		for _, g := range v.Groups {
 			members[g]++
-			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", s.vms.Len()).Items, v), true)
+			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", s.StoredVMs.Len()).Items, v), true)
 		}
 	}
-	unheld, floatingIn := s.floating.Len(), map[policy.Addr]id.Tenant{}
-	for _, f := range byKey(&s.floating) {
+	unheld, floatingIn := s.Floating.Len(), map[policy.Addr]id.Tenant{}
+	for _, f := range store.ByKey(&s.Floating) {
 		u := usage[f.Tenant]
 		u.Floating++
 		usage[f.Tenant], floatingIn[f.Addr] = u, f.Tenant
@@ -351,8 +355,8 @@ func checkIndexes(t *testing.T, s *State) {
 		}
 	}
 	equal(t, "floating addresses unaccounted for", unheld, 0)
-	for _, tenant := range s.ledger.Tenants() {
-		table := s.ledger.Table(tenant)
+	for _, tenant := range s.StoredLedger.Tenants() {
+		table := s.StoredLedger.Table(tenant)
 		for a := range table.Addrs() {
 			for _, span := range table.Spans(a) {
 				equal(t, "one VM for an address in all windows", owners[a] == 0 || owners[a] == span.ID, true)
@@ -366,65 +370,65 @@ func checkIndexes(t *testing.T, s *State) {
 		}
 		for g := range table.Groups() {
 			for _, r := range table.Rules(g) {
-				equal(t, "a live rule has a group", r.To != id.Forever || s.findGroup(g) != nil, true)
+				equal(t, "a live rule has a group", r.To != id.Forever || s.FindGroup(g) != nil, true)
 			}
 		}
 	}
-	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.vms.Len())
-	for _, tenant := range s.tenants.All() {
+	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.StoredVMs.Len())
+	for _, tenant := range s.StoredTenants.All() {
 		u, blocked, inLedger := usage[tenant.ID], map[policy.Block]bool{}, map[policy.Block]bool{}
-		for b := range tenant.blocks.All() {
-			u.countBlock(BlockChange{After: b})
+		for b := range tenant.Blocks.All() {
+			u.CountBlock(model.BlockChange{After: b})
 			blocked[b.Flows] = true
-			equal(t, "a block is indexed by its set", slices.Contains(slices.Collect(s.blocksIn(b.Tenant, b.Set)), b), true)
-			for in, at := range map[*agenda[*Block]]Time{&s.blockAgenda: b.Ends, &s.datedBlocks: Time(b.Expires)} {
-				equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(in.items.All()), dated[*Block]{b.Tenant, at, b}) && slices.Contains(in.tenantsDue(at), b.Tenant), at != 0)
+			equal(t, "a block is indexed by its set", slices.Contains(slices.Collect(s.BlocksIn(b.Tenant, b.Set)), b), true)
+			for in, at := range map[*store.Agenda[*model.Block]]model.Time{&s.BlockAgenda: b.Ends, &s.DatedBlocks: model.Time(b.Expires)} {
+				equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(in.Items.All()), store.Dated[*model.Block]{Tenant: b.Tenant, At: at, Item: b}) && slices.Contains(in.TenantsDue(at), b.Tenant), at != 0)
 			}
 		}
-		for b, to := range s.ledger.Table(tenant.ID).Blocks {
+		for b, to := range s.StoredLedger.Table(tenant.ID).Blocks {
 			if to == id.Forever {
 				inLedger[b] = true
 			}
 		}
 		equal(t, "the ledger has the tenant's blocks", maps.Equal(inLedger, blocked), true)
-		for _, d := range s.disks.All() {
-			u.DiskMiB += d.SizeMiB * set(d.Replaced && d.Tenant == tenant.ID)
+		for _, d := range s.StoredDisks.All() {
+			u.DiskMiB += d.SizeMiB * model.CountTrue(d.Replaced && d.Tenant == tenant.ID)
 		}
 		equal(t, "usage", tenant.Usage, u)
-		equal(t, "names", [2]int{tenant.vmNames.Len(), tenant.groupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
-		for _, a := range s.awaited.Get(tenant.ID) {
+		equal(t, "names", [2]int{tenant.VMNames.Len(), tenant.GroupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
+		for _, a := range s.Awaited.Get(tenant.ID) {
 			equal(t, "a record that waits is enforced", s.Enforced(tenant.ID, a.Version), false)
 		}
 	}
-	for g, use := range s.groupUses.All() {
-		equal(t, "members", use.members.Len(), members[g])
-		equal(t, "referrers", maps.Equal(maps.Collect(use.referrers.All()), referrers[g]), true)
+	for g, use := range s.GroupUses.All() {
+		equal(t, "members", use.Members.Len(), members[g])
+		equal(t, "referrers", maps.Equal(maps.Collect(use.Referrers.All()), referrers[g]), true)
 		delete(referrers, g)
 	}
 	equal(t, "referrers not indexed", len(referrers), 0)
-	var open []slot
-	for _, h := range s.hosts.All() {
+	var open []store.Slot
+	for _, h := range s.StoredHosts.All() {
 		equal(t, "host's use", h.Used, used[h.ID])
-		equal(t, "host's liveness", h.Live, s.ledger.Live(h.ID))
-		if slices.Contains(slices.Collect(s.openHosts.withRoom(load{})), h.slot()) && h.open() {
-			open = append(open, h.slot())
+		equal(t, "host's liveness", h.Live, s.StoredLedger.Live(h.ID))
+		if slices.Contains(slices.Collect(s.OpenHosts.WithRoom(store.Load{})), store.SlotOf(&h.Host)) && h.Open() {
+			open = append(open, store.SlotOf(&h.Host))
 		} else {
-			equal(t, "open host not listed", h.open(), false)
+			equal(t, "open host not listed", h.Open(), false)
 		}
 	}
-	equal(t, "open hosts", s.openHosts.count, len(open))
+	equal(t, "open hosts", s.OpenHosts.Count, len(open))
 }
 
 // watchCapacity returns a check to run after a command. A host gets beyond its capacity, or further beyond, only by what an operator takes off that.
-func watchCapacity(t *testing.T, s *State, c *Command) func() {
-	type room struct{ used, capacity Size }
+func watchCapacity(t *testing.T, s *Live, c *apply.Command) func() {
+	type room struct{ used, capacity model.Size }
 	before := map[id.Host]room{}
-	for _, h := range s.hosts.All() {
+	for _, h := range s.StoredHosts.All() {
 		before[h.ID] = room{h.Used, h.Capacity}
 	}
 	return func() {
 		t.Helper()
-		for _, h := range s.hosts.All() {
+		for _, h := range s.StoredHosts.All() {
 			was, lowered := before[h.ID], c.UpdateHost != nil && c.UpdateHost.Host == h.ID
 			fits := func(used, capacity, wasUsed, wasCapacity int) bool {
 				return used <= capacity || used <= wasUsed && (lowered || capacity >= wasCapacity)
@@ -436,12 +440,12 @@ func watchCapacity(t *testing.T, s *State, c *Command) func() {
 }
 
 // checkDebts finds any debt that has slept through the end of the rollout that it awaits.
-func checkDebts(t *testing.T, s *State) {
+func checkDebts(t *testing.T, s *Live) {
 	t.Helper()
 	nearlyPaid := 0
-	for owed := range s.operations.debt.Values() {
-		nearlyPaid += set(owed.NearlyPaid)
-		equal(t, "a debt awaits what is enforced", owed.Awaits != 0 && s.ledger.Enforced(owed.Tenant, owed.Awaits), false)
+	for owed := range s.Operations.Debt.Values() {
+		nearlyPaid += model.CountTrue(owed.NearlyPaid)
+		equal(t, "a debt awaits what is enforced", owed.Awaits != 0 && s.StoredLedger.Enforced(owed.Tenant, owed.Awaits), false)
 	}
-	equal(t, "nearly paid debts", s.operations.nearlyPaid.Len(), nearlyPaid)
+	equal(t, "nearly paid debts", s.Operations.NearlyPaid.Len(), nearlyPaid)
 }

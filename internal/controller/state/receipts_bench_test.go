@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/receipt"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -15,15 +17,15 @@ func BenchmarkHalfAnHourOfKeys(b *testing.B) {
 	const perSecond, perMinute = 20_000, 60 * 20_000
 	for b.Loop() {
 		r := rand.New(rand.NewPCG(1, 1))
-		tenants, keys, requests := rand.NewZipf(r, 1.01, 1, 100_000), newReceipts(func(id.Tenant) bool { return true }), New().requests
+		tenants, keys, requests := rand.NewZipf(r, 1.01, 1, 100_000), receipt.New(func(id.Tenant) bool { return true }), New().txn.Requests
 		for v := id.Version(1); v <= 30*perMinute; v++ {
-			one := receipt{Version: v, Digest: r.Uint64(), Applied: v, Answer: "\xa1\x06\x81\x1b12345678"}
+			one := receipt.Receipt{Version: v, Digest: r.Uint64(), Applied: v, Answer: "\xa1\x06\x81\x1b12345678"}
 			binary.LittleEndian.PutUint64(one.Key[:], r.Uint64())
-			if err := requests.admit(RequestID{After: v - 1, Nonce: one.Digest}, v); err != nil {
+			if err := requests.Admit(model.RequestID{After: v - 1, Nonce: one.Digest}, v); err != nil {
 				b.Fatal(err)
 			}
-			keys.recent.date(v, Time(v*1000/perSecond))
-			keys.addRecent(id.Tenant(1+tenants.Uint64()), one)
+			keys.Recent.Date(v, model.Time(v*1000/perSecond))
+			keys.AddRecent(id.Tenant(1+tenants.Uint64()), one)
 			if minute := v / perMinute; v%perMinute == 0 && (minute == 3 || minute%5 == 0) {
 				var memory runtime.MemStats
 				runtime.GC()
@@ -31,6 +33,6 @@ func BenchmarkHalfAnHourOfKeys(b *testing.B) {
 				b.ReportMetric(float64(memory.HeapAlloc)/1e6, fmt.Sprintf("MB-at-%02dm", uint64(minute)))
 			}
 		}
-		b.ReportMetric(float64(keys.recent.count)/perSecond, "s-of-keys")
+		b.ReportMetric(float64(keys.Recent.Count)/perSecond, "s-of-keys")
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
@@ -25,13 +27,13 @@ var testsLogs logRecorder
 type recordedLog struct {
 	Name     string
 	Commands [][]byte
-	Refusals []Code // one for each command, and empty where it was accepted
-	Snapshot []byte // what the release wrote after the last command
+	Refusals []model.Code // one for each command, and empty where it was accepted
+	Snapshot []byte       // what the release wrote after the last command
 }
 
 // applyLogged applies an encoded command. It returns the refusal's code, which is empty if there was none.
-func applyLogged(s *State, command []byte) Code {
-	if err := s.Apply(must(Decode(command))).Err; err != nil {
+func applyLogged(s *Live, command []byte) model.Code {
+	if err := s.Apply(must(apply.Decode(command))).Err; err != nil {
 		return err.Code
 	}
 	return ""

@@ -4,6 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -20,24 +24,24 @@ func TestUnrescueEndsARescueThatARestoredBackupLacks(t *testing.T) {
 	equal(t, "only the VM's own guest may run on", after.Boot != before.Boot && !after.Restored && after.Resumes, true)
 
 	f.restore()
-	f.change(Edit{RebootVM: &VMRef{Name: "db"}}, unrescue)
+	f.change(change.Edit{RebootVM: &model.VMRef{Name: "db"}}, unrescue)
 	equal(t, "it calls off a reboot", f.spec("db").Resumes, false)
 }
 
 func TestAHostThatWasOffAtTheBackupMayBeOnAgain(t *testing.T) {
 	f := newFixture(t, 2, "10.0.0.0/24")
-	f.must(Command{DeclareHostOff: &HostCommand{Host: f.hostIDs[0]}})
+	f.must(apply.Command{DeclareHostOff: &apply.HostCommand{Host: f.hostIDs[0]}})
 	f.restoreClosed()
-	equal(t, "it may hold a lease", f.ledger.MayHoldOldLease(f.ledger.Host(f.hostIDs[0])), true)
+	equal(t, "it may hold a lease", f.StoredLedger.MayHoldOldLease(f.StoredLedger.Host(f.hostIDs[0])), true)
 }
 
 func TestARestoresReviewLeavesATokensMakerUnknown(t *testing.T) {
 	f := newFixture(t, 0, "10.0.0.0/24")
 	old := f.importedToken("old", f.tenant)
 	f.restoreClosed()
-	f.must(Command{Resume: &Resume{Tokens: []TokenID{old}}})
+	f.must(apply.Command{Resume: &apply.Resume{Tokens: []model.TokenID{old}}})
 	equal(t, "it works, and is still in doubt", !f.Token(old).Suspended && f.Token(old).MakerUnknown, true)
-	f.must(Command{Resume: &Resume{Tokens: []TokenID{old}}})
+	f.must(apply.Command{Resume: &apply.Resume{Tokens: []model.TokenID{old}}})
 	equal(t, "it is in doubt once kept", f.Token(old).MakerUnknown, false)
 }
 
@@ -46,10 +50,10 @@ func TestAFirstNATAddressRestsJustAfterARestore(t *testing.T) {
 	f.restoreClosed()
 	f.rejoin()
 	for i, h := range f.hostIDs {
-		join := &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, NAT: policy.Addr(192<<24 | 2<<8 | (1 + i))}
-		f.must(Command{Rollout: &rollout.Command{Join: join}})
-		equal(t, "it rests", f.ledger.Host(h).NATRestsFor != 0, i == 0)
-		f.wait(leastNATRest)
+		join := &rollout.Join{Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second, NAT: policy.Addr(192<<24 | 2<<8 | (1 + i))}
+		f.must(apply.Command{Rollout: &rollout.Command{Join: join}})
+		equal(t, "it rests", f.StoredLedger.Host(h).NATRestsFor != 0, i == 0)
+		f.wait(store.LeastNATRest)
 	}
 }
 
@@ -71,18 +75,18 @@ func TestAnAddressThatABackupShowsAsTheHostsOwnDoesNotRest(t *testing.T) {
 			f := newFixture(t, 1, "10.0.0.0/24")
 			h := f.hostIDs[0]
 			joinAs := func(j join) {
-				f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{
-					Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, Tunnel: policy.Endpoint{Addr: j.tunnel, Port: 1}, NAT: j.nat,
+				f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{
+					Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second, Tunnel: policy.Endpoint{Addr: j.tunnel, Port: 1}, NAT: j.nat,
 				}}})
-				equal(t, "its NAT address", f.natOf(h), j.nat)
+				equal(t, "its NAT address", f.NATOf(h), j.nat)
 			}
 			joinAs(join{tunnel: own})
 			f.restoreClosed()
-			f.must(Command{Resume: &Resume{Hosts: f.hostIDs}})
+			f.must(apply.Command{Resume: &apply.Resume{Hosts: f.hostIDs}})
 			for _, j := range c.joins {
 				joinAs(j)
 			}
-			equal(t, "it rests", f.ledger.Host(h).NATRestsFor != 0, c.rests)
+			equal(t, "it rests", f.StoredLedger.Host(h).NATRestsFor != 0, c.rests)
 		})
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -13,24 +16,24 @@ import (
 
 // restoreClosed restores as `palisade restore` does by default, and goes on with the token that this makes.
 func (f *fixture) restoreClosed() {
-	secret := HashToken(fmt.Sprint("restorer", f.now))
-	f.operator = f.must(Command{Restore: &Restore{Epoch: f.ledger.Epoch() + 1, OperatorToken: secret, Revision: revision.Current}}).Token
-	f.must(Command{Suspend: &Suspend{Spared: secret}})
-	f.State = reload(f.t, f.State)
+	secret := model.HashToken(fmt.Sprint("restorer", f.now))
+	f.operator = f.must(apply.Command{Restore: &apply.Restore{Epoch: f.StoredLedger.Epoch() + 1, OperatorToken: secret, Revision: revision.Current}}).Token
+	f.must(apply.Command{Suspend: &apply.Suspend{Spared: secret}})
+	f.Live = reload(f.t, f.Live)
 }
 
 // rejoin ends the hold, and has every host acknowledge all.
 func (f *fixture) rejoin() {
-	f.must(Command{Resume: &Resume{Hosts: f.hostIDs}})
+	f.must(apply.Command{Resume: &apply.Resume{Hosts: f.hostIDs}})
 	for _, h := range f.hostIDs {
 		f.join(h)
 	}
-	f.must(Command{Rollout: &rollout.Command{Resume: true}})
+	f.must(apply.Command{Rollout: &rollout.Command{Resume: true}})
 	f.clear(id.Fleet, f.tenant)
 }
 
 func (f *fixture) groupsWithRulesAtHosts() (n int) {
-	for range f.ledger.Table(f.tenant).Groups() {
+	for range f.StoredLedger.Table(f.tenant).Groups() {
 		n++
 	}
 	return n
@@ -41,50 +44,50 @@ func TestARestoreReopensNothingUntilTheOperatorSaysSo(t *testing.T) {
 	f.change(createGroup("web", tcp(22, "0.0.0.0/0")), createVM("a", "web"))
 	f.clear(f.tenant)
 	former, tenant := f.operator, f.child(f.operator, "tenant", 0)
-	join := f.must(Command{CreateToken: &CreateToken{Role: RoleJoinHost, Hash: HashToken("join"), Uses: 1, Expires: f.now + 1e6}}).Token
+	join := f.must(apply.Command{CreateToken: &apply.CreateToken{Role: model.RoleJoinHost, Hash: model.HashToken("join"), Uses: 1, Expires: f.now + 1e6}}).Token
 	for _, cidr := range []string{"192.168.1.0/24", "192.168.2.0/24"} {
-		f.must(Command{DecideNetwork: &DecideNetwork{Prefix: prefix(cidr), Open: true}})
+		f.must(apply.Command{DecideNetwork: &apply.DecideNetwork{Prefix: prefix(cidr), Open: true}})
 	}
 	f.restoreClosed()
 
-	equal(t, "what is suspended", f.Unreviewed(), Unreviewed{Tenants: 1, Hosts: 2, Tokens: 3, Networks: 2})
+	equal(t, "what is suspended", f.Unreviewed(), model.Unreviewed{Tenants: 1, Hosts: 2, Tokens: 3, Networks: 2})
 	opened := func() string {
-		network, _ := f.ledger.Network()
-		return joined(network.Outside.Opened)
+		network, _ := f.StoredLedger.Network()
+		return model.Joined(network.Outside.Opened)
 	}
 	equal(t, "the networks that hosts open", opened(), "")
-	f.must(Command{DecideNetwork: &DecideNetwork{Prefix: prefix("192.168.2.0/23")}})
-	f.refused(Command{Resume: &Resume{Networks: []policy.Prefix{prefix("192.168.2.0/24")}}}, CodeNotFound)
-	f.must(Command{Resume: &Resume{Networks: []policy.Prefix{prefix("192.168.1.0/24")}}})
+	f.must(apply.Command{DecideNetwork: &apply.DecideNetwork{Prefix: prefix("192.168.2.0/23")}})
+	f.refused(apply.Command{Resume: &apply.Resume{Networks: []policy.Prefix{prefix("192.168.2.0/24")}}}, model.CodeNotFound)
+	f.must(apply.Command{Resume: &apply.Resume{Networks: []policy.Prefix{prefix("192.168.1.0/24")}}})
 	equal(t, "those after the review", opened(), "192.168.1.0/24")
-	equal(t, "a host is served", f.Admits(f.hostIDs[0], HashToken("host-0")), false)
-	equal(t, "a token reads", f.Authenticate(HashToken("tenant"), f.now), nil)
-	f.refused(Command{Actor: former, CreateTenant: &CreateTenant{Name: "x"}}, CodeUnauthenticated)
-	f.refused(Command{Actor: join, EnrolHost: &EnrolHost{Name: "x", Capacity: Size{1, 1024}}}, CodeUnauthenticated)
-	f.refused(Command{RevokeToken: &RevokeToken{Token: f.operator, Children: RevokeChildren}}, CodeConflict, "last operator")
+	equal(t, "a host is served", f.Admits(f.hostIDs[0], model.HashToken("host-0")), false)
+	equal(t, "a token reads", f.Authenticate(model.HashToken("tenant"), f.now), nil)
+	f.refused(apply.Command{Actor: former, CreateTenant: &apply.CreateTenant{Name: "x"}}, model.CodeUnauthenticated)
+	f.refused(apply.Command{Actor: join, EnrolHost: &apply.EnrolHost{Name: "x", Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}}}, model.CodeUnauthenticated)
+	f.refused(apply.Command{RevokeToken: &apply.RevokeToken{Token: f.operator, Children: model.RevokeChildren}}, model.CodeConflict, "last operator")
 
 	f.rejoin()
-	equal(t, "a resumed host is served", f.Admits(f.hostIDs[0], HashToken("host-0")), true)
+	equal(t, "a resumed host is served", f.Admits(f.hostIDs[0], model.HashToken("host-0")), true)
 	equal(t, "groups with rules while the tenant is closed", f.groupsWithRulesAtHosts(), 0)
-	f.must(Command{Resume: &Resume{Tokens: []TokenID{tenant}}})
-	f.refused(Command{Actor: tenant, Resume: &Resume{Tenants: []id.Tenant{f.tenant}}}, CodeForbidden)
-	f.refused(f.edits(Edit{Lift: &Lift{All: true}}), CodeForbidden, "restore")
-	f.must(Command{Actor: tenant, Change: &Change{Tenant: f.tenant, Edits: []Edit{removeRule("web", tcp(22, "0.0.0.0/0"))}}})
+	f.must(apply.Command{Resume: &apply.Resume{Tokens: []model.TokenID{tenant}}})
+	f.refused(apply.Command{Actor: tenant, Resume: &apply.Resume{Tenants: []id.Tenant{f.tenant}}}, model.CodeForbidden)
+	f.refused(f.edits(change.Edit{Lift: &change.Lift{All: true}}), model.CodeForbidden, "restore")
+	f.must(apply.Command{Actor: tenant, Change: &change.Change{Tenant: f.tenant, Edits: []change.Edit{removeRule("web", tcp(22, "0.0.0.0/0"))}}})
 
-	resumed := f.must(Command{Resume: &Resume{Tenants: []id.Tenant{f.tenant}}})
+	resumed := f.must(apply.Command{Resume: &apply.Resume{Tenants: []id.Tenant{f.tenant}}})
 	equal(t, "it is enforced at once", f.Enforced(f.tenant, resumed.Version), false)
 	f.clear(f.tenant)
 	equal(t, "groups with rules afterwards", f.groupsWithRulesAtHosts(), 1)
-	equal(t, "what is left", f.Unreviewed(), Unreviewed{Tokens: 2})
+	equal(t, "what is left", f.Unreviewed(), model.Unreviewed{Tokens: 2})
 }
 
 func TestResumingATenantLiftsNoQuarantine(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.change(createVM("a"), Edit{Cut: &Cut{Reason: "unpaid"}})
+	f.change(createVM("a"), change.Edit{Cut: &change.Cut{Reason: "unpaid"}})
 	f.restoreClosed()
 	f.restoreClosed() // from a backup that was taken during the review
 	f.rejoin()
-	f.must(Command{Resume: &Resume{Tenants: []id.Tenant{f.tenant}}})
+	f.must(apply.Command{Resume: &apply.Resume{Tenants: []id.Tenant{f.tenant}}})
 	f.clear(f.tenant)
 	tenant, _ := f.Tenant(f.tenant)
 	equal(t, "the quarantines", fmt.Sprint(len(tenant.Quarantines), tenant.Quarantines[0].Reason), "1unpaid")
@@ -92,16 +95,16 @@ func TestResumingATenantLiftsNoQuarantine(t *testing.T) {
 
 	f.restoreClosed()
 	f.rejoin()
-	f.change(Edit{Lift: &Lift{All: true}})
+	f.change(change.Edit{Lift: &change.Lift{All: true}})
 	f.clear(f.tenant)
 	equal(t, "groups with rules after a lift alone", f.groupsWithRulesAtHosts(), 0)
 }
 
 // importedToken adds a token as the importer gives one whose maker an old release did not record.
-func (f *fixture) importedToken(name string, tenant id.Tenant) TokenID {
-	made := f.must(Command{CreateToken: &CreateToken{Name: name, Role: RoleTenant, Tenant: tenant, Hash: HashToken(name)}}).Token
-	(&write{State: f.State}).markToken(f.Token(made), func(t *Token) { t.MakerUnknown = true })
-	f.frozen = nil
+func (f *fixture) importedToken(name string, tenant id.Tenant) model.TokenID {
+	made := f.must(apply.Command{CreateToken: &apply.CreateToken{Name: name, Role: model.RoleTenant, Tenant: tenant, Hash: model.HashToken(name)}}).Token
+	f.txn.MarkToken(f.Token(made), func(t *model.Token) { t.MakerUnknown = true })
+	f.txn.Frozen = nil
 	return made
 }
 
@@ -113,14 +116,14 @@ func TestATokenWithNoRecordedMakerDoesNotOutliveOneThatMayHaveMadeIt(t *testing.
 	f.child(f.importedToken("old", f.tenant), "its-child", 0)
 	kept := f.importedToken("kept", f.tenant)
 	f.importedToken("neighbour", other)
-	f.State = reload(t, f.State)
-	equal(t, "listed", f.Unreviewed(), Unreviewed{OldTokens: 5})
+	f.Live = reload(t, f.Live)
+	equal(t, "listed", f.Unreviewed(), model.Unreviewed{OldTokens: 5})
 
-	f.must(Command{Resume: &Resume{Tokens: []TokenID{kept}}})
-	r := f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})
+	f.must(apply.Command{Resume: &apply.Resume{Tokens: []model.TokenID{kept}}})
+	r := f.must(apply.Command{RevokeToken: &apply.RevokeToken{Token: leaked, Children: model.RevokeChildren}})
 	var working []string
 	for _, name := range []string{"operator", "older", "old", "its-child", "kept", "neighbour"} {
-		if f.Authenticate(HashToken(name), f.now) != nil {
+		if f.Authenticate(model.HashToken(name), f.now) != nil {
 			working = append(working, name)
 		}
 	}

@@ -13,6 +13,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/save"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -30,13 +35,13 @@ type shownKind struct {
 	zero  any
 	quiet string // the fields that are bookkeeping, or what hosts have observed
 	// show returns all that the trail would store of a record that is created.
-	show func(s *State, record any) any
+	show func(s *store.View, record any) any
 	// all returns a state's records, by a text that an entry about one must contain.
-	all func(s *State) map[string]any
+	all func(s *store.View) map[string]any
 }
 
-func kindOf[T any](part, quiet string, show func(*State, *T) any, all func(*State) []*T, key func(*T) any) shownKind {
-	return shownKind{part, new(T), quiet, func(s *State, record any) any { return show(s, record.(*T)) }, func(s *State) map[string]any {
+func kindOf[T any](part, quiet string, show func(*store.View, *T) any, all func(*store.View) []*T, key func(*T) any) shownKind {
+	return shownKind{part, new(T), quiet, func(s *store.View, record any) any { return show(s, record.(*T)) }, func(s *store.View) map[string]any {
 		records := map[string]any{}
 		for _, record := range all(s) {
 			records[fmt.Sprint(key(record))] = record
@@ -45,7 +50,10 @@ func kindOf[T any](part, quiet string, show func(*State, *T) any, all func(*Stat
 	}}
 }
 
-func recorderOf(s *State) recorder { return recorder{write: &write{State: s}} }
+func recordOf(s *store.View, groups []model.Diff[model.Group], vms []model.Diff[model.VM]) (r model.Record) {
+	change.RecordDiffs(s, 0, &r, groups, vms)
+	return r
+}
 
 func each[T, U any](list []T, convert func(T) U) (out []U) {
 	for _, item := range list {
@@ -58,61 +66,71 @@ var shownKinds = []shownKind{
 	kindOf("VMs", "Tenant Created Version Placed HasRun MakesDisk LastOff HasUnlistedDisk DiskLost Reported Reason Signs Serial Restored Heard "+
 		"Console "+ // the note of its entry shows this: see TestEachConsoleSessionEndsOnceInTheTrail
 		"NextDisk Host Second Transfer Boot Force Resumes Held", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
-		func(s *State, v *VM) any { return []any{recorderOf(s).vm(Diff[VM]{After: v})} },
-		func(s *State) []*VM { return byKey(&s.vms) }, func(v *VM) any { return v.ID }),
-	kindOf("Groups", "Tenant Created Version RuleDescriptions", // descriptions show only beside their rules
-		func(s *State, g *Group) any { return recorderOf(s).group(Diff[Group]{After: g}) },
-		func(s *State) []*Group { return byKey(&s.groups) }, func(g *Group) any { return g.ID }),
-	kindOf("Blocks", "Grace Owed Extends", func(_ *State, b *Block) any { return BlockChange{After: new(b.shown())} },
-		func(s *State) (all []*Block) {
-			for _, t := range byKey(&s.tenants) {
-				all = slices.AppendSeq(all, t.blocks.All())
+		func(s *store.View, v *model.VM) any {
+			return []any{recordOf(s, nil, []model.Diff[model.VM]{{After: v}}).VMs[0]}
+		},
+		func(s *store.View) []*model.VM { return store.ByKey(&s.StoredVMs) }, func(v *model.VM) any { return v.ID }),
+	kindOf("Groups", "Tenant Created Version RuleDescriptions Ends", // descriptions and ends show only beside their rules
+		func(s *store.View, g *model.Group) any {
+			return recordOf(s, []model.Diff[model.Group]{{After: g}}, nil).Groups[0]
+		},
+		func(s *store.View) []*model.Group { return store.ByKey(&s.StoredGroups) }, func(g *model.Group) any { return g.ID }),
+	kindOf("Blocks", "Grace Owed Extends", func(_ *store.View, b *model.Block) any { return model.BlockChange{After: new(b.Shown())} },
+		func(s *store.View) (all []*model.Block) {
+			for _, t := range store.ByKey(&s.StoredTenants) {
+				all = slices.AppendSeq(all, t.Blocks.All())
 			}
 			return all
-		}, func(b *Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
-	kindOf("Floating", "Tenant Taken Attached Detached Doubted", func(_ *State, f *Floating) any { return []any{f.Addr, f.Returns} },
-		func(s *State) []*Floating { return byKey(&s.floating) }, func(f *Floating) any { return f.Addr }),
+		}, func(b *model.Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
+	kindOf("Floating", "Tenant Taken Attached Detached Doubted", func(_ *store.View, f *model.Floating) any { return []any{f.Addr, f.Returns} },
+		func(s *store.View) []*model.Floating { return store.ByKey(&s.Floating) }, func(f *model.Floating) any { return f.Addr }),
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
-		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },
-		func(s *State) []*Tenant { return each(byKey(&s.tenants), func(t *tenant) *Tenant { return &t.Tenant }) }, func(t *Tenant) any { return t.ID }),
+		func(_ *store.View, t *model.Tenant) any { return []any{t.ID, t.Name, t.Values(), t.Quarantines} },
+		func(s *store.View) []*model.Tenant {
+			return each(store.ByKey(&s.StoredTenants), func(t *store.TenantEntry) *model.Tenant { return &t.Tenant })
+		}, func(t *model.Tenant) any { return t.ID }),
 	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
-		func(_ *State, h *Host) any { return []any{h.ID, h.Name, h.values()} },
-		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
-	kindOf("Tokens", "Maker Tenant Hash Created", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values(nil)} },
-		func(s *State) []*Token { return byKey(&s.tokens) }, func(t *Token) any { return t.ID }),
+		func(_ *store.View, h *model.Host) any { return []any{h.ID, h.Name, h.Values()} },
+		func(s *store.View) []*model.Host {
+			return each(store.ByKey(&s.StoredHosts), func(h *store.HostEntry) *model.Host { return &h.Host })
+		}, func(h *model.Host) any { return h.ID }),
+	kindOf("Tokens", "Maker Tenant Hash Created", func(_ *store.View, t *model.Token) any { return []any{t.ID, t.Name, t.Values(nil)} },
+		func(s *store.View) []*model.Token { return store.ByKey(&s.StoredTokens) }, func(t *model.Token) any { return t.ID }),
 	kindOf("Images", "DiskMiB FileMiB",
-		func(_ *State, i *Image) any {
+		func(_ *store.View, i *model.Image) any {
 			served := *i
 			served.URL = fmt.Sprintf("https://%x", i.URL) // only the server shows
-			return []any{i.Name, served.values()}
+			return []any{i.Name, served.Values()}
 		},
-		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
+		func(s *store.View) []*model.Image { return s.StoredImages.Values() }, func(i *model.Image) any { return i.Name }),
 	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect Damaged Writing",
-		func(_ *State, s *DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
-		func(s *State) []*DiskSnapshot { return s.snapshots.all.Values() }, func(s *DiskSnapshot) any { return s.ID }),
-	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *State, r *Repository) any { return r.values() },
-		func(s *State) []*Repository { return []*Repository{new(s.repository)} }, func(*Repository) any { return "snapshots" }),
-	kindOf("DefaultLimits", "", func(_ *State, l *vm.Limits) any { return values{}.limits(*l) },
-		func(s *State) []*vm.Limits { return []*vm.Limits{new(s.defaultLimits)} }, func(*vm.Limits) any { return "default" }),
-	kindOf("APICertificate", "Chain Key NotBefore", func(_ *State, c *APICertificate) any { return c.values() },
-		func(s *State) []*APICertificate {
-			return slices.DeleteFunc([]*APICertificate{s.apiCertificate}, func(c *APICertificate) bool { return c == nil })
-		}, func(*APICertificate) any { return "api" }),
-	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
-		(*State).Controllers, func(c *Controller) any { return c.Name }),
-	kindOf("Network", "ClosesPools Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.values()} },
-		func(s *State) []*OutsideNetwork {
-			return each(s.OutsideNetworks(), func(n OutsideNetwork) *OutsideNetwork { return &n })
+		func(_ *store.View, s *model.DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
+		func(s *store.View) []*model.DiskSnapshot { return s.Snapshots.All.Values() }, func(s *model.DiskSnapshot) any { return s.ID }),
+	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *store.View, r *model.Repository) any { return r.Values() },
+		func(s *store.View) []*model.Repository { return []*model.Repository{new(s.StoredRepository)} }, func(*model.Repository) any { return "snapshots" }),
+	kindOf("DefaultLimits", "", func(_ *store.View, l *vm.Limits) any { return model.Values{}.Limits(*l) },
+		func(s *store.View) []*vm.Limits { return []*vm.Limits{new(s.StoredLimits)} }, func(*vm.Limits) any { return "default" }),
+	kindOf("APICertificate", "Chain Key NotBefore", func(_ *store.View, c *model.APICertificate) any { return c.Values() },
+		func(s *store.View) []*model.APICertificate {
+			return slices.DeleteFunc([]*model.APICertificate{s.StoredCertificate}, func(c *model.APICertificate) bool { return c == nil })
+		}, func(*model.APICertificate) any { return "api" }),
+	kindOf("Controllers", "Node", func(_ *store.View, c *model.Controller) any { return []any{c.Name, c.Values()} },
+		(*store.View).Controllers, func(c *model.Controller) any { return c.Name }),
+	kindOf("Network", "ClosesPools Since", func(_ *store.View, n *model.OutsideNetwork) any { return []any{n.Prefix, n.Values()} },
+		func(s *store.View) []*model.OutsideNetwork {
+			return each(s.OutsideNetworks(), func(n model.OutsideNetwork) *model.OutsideNetwork { return &n })
 		},
-		func(n *OutsideNetwork) any { return n.Prefix }),
-	kindOf("Pools", "Added Issued Released", func(_ *State, p *Pool) any { return []any{p.Prefix, p.Floating} },
-		func(s *State) []*Pool { return each(s.Pools(), func(p Pool) *Pool { return &p }) }, func(p *Pool) any { return p.Prefix }),
+		func(n *model.OutsideNetwork) any { return n.Prefix }),
+	kindOf("Pools", "Added Issued Released", func(_ *store.View, p *model.Pool) any { return []any{p.Prefix, p.Floating} },
+		func(s *store.View) []*model.Pool {
+			return each(s.Pools(), func(p model.Pool) *model.Pool { return &p })
+		}, func(p *model.Pool) any { return p.Prefix }),
 }
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts Clock KeyTicks KeyDates LongAnswers Audit Operations Debts Disks Chores format1Part " +
 		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure Results Fingerprints Revision"
-	for _, stored := range []reflect.Type{reflect.TypeFor[part](), reflect.TypeFor[header]()} {
+	for _, stored := range []reflect.Type{reflect.TypeFor[save.Part](), reflect.TypeFor[save.Header]()} {
 		for field := range stored.Fields() {
 			if !slices.Contains(strings.Fields(noEffects), field.Name) && !slices.ContainsFunc(shownKinds, func(k shownKind) bool { return k.part == field.Name }) {
 				t.Errorf("a snapshot's %s are in neither shownKinds nor noEffects", field.Name)
@@ -134,10 +152,10 @@ func TestEveryFieldOfARecordShowsInTheTrail(t *testing.T) {
 				if field.CanInt() {
 					field.SetInt(int64(try + 1))
 				}
-				shows = !reflect.DeepEqual(kind.show(s, record.Interface()), kind.show(s, kind.zero))
+				shows = !reflect.DeepEqual(kind.show(s.View, record.Interface()), kind.show(s.View, kind.zero))
 			}
 			if !shows && !slices.Contains(strings.Fields(kind.quiet), top) {
-				t.Errorf("the trail does not show %s (%s) of a %s: add it in record_values.go or, if it is bookkeeping, to shownKinds",
+				t.Errorf("the trail does not show %s (%s) of a %s: add it in model/record_values.go or, if it is bookkeeping, to shownKinds",
 					top, recordType.FieldByIndex(path).Name, recordType.Name())
 			}
 		}
@@ -159,31 +177,31 @@ func leaves(t reflect.Type, prefix []int) (paths [][]int) {
 }
 
 // watchTrail comes before a command, and returns the check that follows it. That compares whole states, so it leaves out large ones.
-func watchTrail(t testing.TB, s *State, c *Command) func([]Record) {
+func watchTrail(t testing.TB, s *Live, c *apply.Command) func([]model.Record) {
 	if _, isTest := t.(*testing.T); !isTest {
-		return func([]Record) {}
+		return func([]model.Record) {}
 	}
 	small := func() bool {
-		return s.vms.Len()+s.ruleCount+s.groups.Len()+s.tokens.Len()+s.hosts.Len()+s.tenants.Len() <= 100 &&
-			!slices.ContainsFunc(byKey(&s.tenants), func(t *tenant) bool { return t.Usage.Blocks+t.Usage.OperatorBlocks > 100 })
+		return s.StoredVMs.Len()+s.RuleCount+s.StoredGroups.Len()+s.StoredTokens.Len()+s.StoredHosts.Len()+s.StoredTenants.Len() <= 100 &&
+			!slices.ContainsFunc(store.ByKey(&s.StoredTenants), func(t *store.TenantEntry) bool { return t.Usage.Blocks+t.Usage.OperatorBlocks > 100 })
 	}
-	var before *State
+	var before *store.View
 	if small() {
 		before = s.Freeze()
 	}
-	return func(records []Record) {
+	return func(records []model.Record) {
 		t.Helper()
-		entries := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !r.IsEntry() })
+		entries := slices.DeleteFunc(slices.Clone(records), func(r model.Record) bool { return !r.IsEntry() })
 		if len(entries) > 0 {
 			noteRecorded(c)
 		}
 		if before != nil && small() {
-			checkTrail(t, before, s, entries)
+			checkTrail(t, before, s.View, entries)
 		}
 	}
 }
 
-func checkTrail(t testing.TB, before, after *State, entries []Record) {
+func checkTrail(t testing.TB, before, after *store.View, entries []model.Record) {
 	t.Helper()
 	for _, kind := range shownKinds {
 		was, now := kind.all(before), kind.all(after)
@@ -191,7 +209,7 @@ func checkTrail(t testing.TB, before, after *State, entries []Record) {
 			if was[key] == now[key] || was[key] != nil && now[key] != nil && sameInTrail(kind, after, was[key], now[key]) {
 				continue
 			}
-			if !slices.ContainsFunc(entries, func(r Record) bool { return mentions(&r, key) }) {
+			if !slices.ContainsFunc(entries, func(r model.Record) bool { return mentions(&r, key) }) {
 				t.Fatalf("the command altered %s of the %s, from %+v to %+v, and the trail has only %+v", key, kind.part, was[key], now[key], entries)
 			}
 		}
@@ -199,9 +217,9 @@ func checkTrail(t testing.TB, before, after *State, entries []Record) {
 }
 
 // sameInTrail shows both records against one state, since a group's new name is no change of its members.
-func sameInTrail(kind shownKind, s *State, was, now any) bool {
-	if v, isVM := now.(*VM); isVM {
-		before, measured := was.(*VM), *v
+func sameInTrail(kind shownKind, s *store.View, was, now any) bool {
+	if v, isVM := now.(*model.VM); isVM {
+		before, measured := was.(*model.VM), *v
 		if before.Boot != v.Boot {
 			return false
 		}
@@ -213,25 +231,25 @@ func sameInTrail(kind shownKind, s *State, was, now any) bool {
 	return reflect.DeepEqual(was, now) || reflect.DeepEqual(kind.show(s, was), kind.show(s, now))
 }
 
-func mentions(r *Record, key string) bool {
+func mentions(r *model.Record, key string) bool {
 	if t, isTenant := id.ParseTenant(key); isTenant && r.Cut != nil && r.Tenant == t {
 		return true
 	}
-	return strings.Contains(fmt.Sprint(r.What, r.Taken, r.Released, r.Forsaken, r.Objects, each(r.Groups, func(g GroupChange) id.Group { return g.ID }),
-		each(r.VMs, func(v VMChange) []any {
-			if was, now := cmp.Or(v.Before, new(VMFacts)).Floating, cmp.Or(v.After, new(VMFacts)).Floating; was != now {
+	return strings.Contains(fmt.Sprint(r.What, r.Taken, r.Released, r.Forsaken, r.Objects, each(r.Groups, func(g model.GroupChange) id.Group { return g.ID }),
+		each(r.VMs, func(v model.VMChange) []any {
+			if was, now := cmp.Or(v.Before, new(model.VMFacts)).Floating, cmp.Or(v.After, new(model.VMFacts)).Floating; was != now {
 				return []any{v.ID, was, now}
 			}
 			return []any{v.ID}
-		}), each(r.Blocks, func(b BlockChange) string { return fmt.Sprint(r.Tenant, b.Key()) })), key)
+		}), each(r.Blocks, func(b model.BlockChange) string { return fmt.Sprint(r.Tenant, b.Key()) })), key)
 }
 
 var recordedKinds sync.Map // by the name of the field of Command or Edit
 
-func noteRecorded(c *Command) {
+func noteRecorded(c *apply.Command) {
 	requests := []any{c}
 	if c.Change != nil {
-		requests = append(requests, each(c.Change.Edits[:min(len(c.Change.Edits), 20)], func(e Edit) any { return &e })...)
+		requests = append(requests, each(c.Change.Edits[:min(len(c.Change.Edits), 20)], func(e change.Edit) any { return &e })...)
 	}
 	for _, request := range requests {
 		for field, value := range reflect.ValueOf(request).Elem().Fields() {
@@ -256,7 +274,7 @@ func TestMain(m *testing.M) {
 			os.Exit(status)
 		}
 	}
-	for _, request := range []reflect.Type{reflect.TypeFor[Command](), reflect.TypeFor[Edit]()} {
+	for _, request := range []reflect.Type{reflect.TypeFor[apply.Command](), reflect.TypeFor[change.Edit]()} {
 		for field := range request.Fields() {
 			_, recorded := recordedKinds.Load(field.Name)
 			isKind := field.Type.Kind() == reflect.Pointer || field.Type.Kind() == reflect.Slice
@@ -271,10 +289,10 @@ func TestMain(m *testing.M) {
 
 func TestARevokedHostsEntryWaitsUntilItIsDark(t *testing.T) {
 	f := newFixture(t, 2, "10.0.0.0/24")
-	revoke := f.must(Command{RevokeHost: &HostCommand{Host: f.hostIDs[0]}})
-	f.State = reload(t, f.State)
+	revoke := f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: f.hostIDs[0]}})
+	f.Live = reload(t, f.Live)
 	equal(t, "it waits", revoke.Records[0].WaitsForVMs && f.AwaitsVMs(id.Fleet, revoke.Version), true)
 	loss := f.lose(f.hostIDs[0])
-	equal(t, "the loss completes it", slices.ContainsFunc(loss.Records, func(r Record) bool { return r.Completes == revoke.Version }), true)
+	equal(t, "the loss completes it", slices.ContainsFunc(loss.Records, func(r model.Record) bool { return r.Completes == revoke.Version }), true)
 	equal(t, "it waits", f.AwaitsVMs(id.Fleet, revoke.Version), false)
 }

@@ -6,6 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -18,11 +22,11 @@ func moveFixture(t *testing.T) (f *fixture, from, to id.Host) {
 	return f, f.hostIDs[0], f.addGuestHost(1000)
 }
 
-func moveTo(name string, h id.Host) Edit {
-	return Edit{MoveVM: &MoveVM{VM: VMRef{Name: name}, Host: h}}
+func moveTo(name string, h id.Host) change.Edit {
+	return change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{Name: name}, Host: h}}
 }
 
-func (f *fixture) staged(name string) *Disk { return f.Disk(f.vm(name).NextDisk) }
+func (f *fixture) staged(name string) *model.Disk { return f.Disk(f.vm(name).NextDisk) }
 
 // order is what the host of a VM's staged disk is told of its source.
 func (f *fixture) order(name string) vm.Source {
@@ -48,11 +52,11 @@ var moveSteps = []func(f *fixture, name string){
 // outcome words an operation. It also checks that a snapshot has all of the state, and the same indexes.
 func (f *fixture) outcome(v id.Version) string {
 	f.t.Helper()
-	loaded := reload(f.t, f.State)
-	equal(f.t, "a snapshot's snapshot is the same", bytes.Equal(snapshot(f.t, loaded), snapshot(f.t, f.State)), true)
+	loaded := reload(f.t, f.Live)
+	equal(f.t, "a snapshot's snapshot is the same", bytes.Equal(snapshot(f.t, loaded), snapshot(f.t, f.Live)), true)
 	for _, h := range f.hostIDs {
-		equal(f.t, "what a host has in use, in a snapshot", loaded.hosts.Get(h).Used, f.hosts.Get(h).Used)
-		equal(f.t, "its transfers, in a snapshot", len(loaded.stagedAt(h)), len(f.stagedAt(h)))
+		equal(f.t, "what a host has in use, in a snapshot", loaded.StoredHosts.Get(h).Used, f.StoredHosts.Get(h).Used)
+		equal(f.t, "its transfers, in a snapshot", len(loaded.StagedAt(h)), len(f.StagedAt(h)))
 	}
 	switch op := f.Operation(id.Fleet, v); {
 	case op.Failure != nil:
@@ -72,12 +76,12 @@ func (f *fixture) outcomeHas(v id.Version, want string) {
 
 func TestAMoveStopsCopiesSwitchesAndStarts(t *testing.T) {
 	f, from, to := moveFixture(t)
-	old, used := f.disk("db"), f.hosts.Get(from).Used
+	old, used := f.disk("db"), f.StoredHosts.Get(from).Used
 	move := f.change(moveTo("db", 0)).Version
 	staged := f.staged("db")
 	source := f.Assignment(from)
-	equal(t, "who may read the disk", source.Disk(old.ID).Reader, f.hosts.Get(to).Key)
-	equal(t, "what the target has reserved", f.hosts.Get(to).Used, used)
+	equal(t, "who may read the disk", source.Disk(old.ID).Reader, f.StoredHosts.Get(to).Key)
+	equal(t, "what the target has reserved", f.StoredHosts.Get(to).Used, used)
 	for i, want := range []string{"running false false", "moving true false", "moving true true"} {
 		status, _ := f.Status(f.vm("db"))
 		equal(t, "its status, held off, frozen", fmt.Sprint(status, " ", f.spec("db").Stopped, f.order("db").Frozen), want)
@@ -87,7 +91,7 @@ func TestAMoveStopsCopiesSwitchesAndStarts(t *testing.T) {
 	}
 	equal(t, "its host, disk and power", fmt.Sprint(f.vm("db").Host, f.spec("db").Disk, f.spec("db").Stopped), fmt.Sprint(to, staged.ID, false))
 	equal(t, "the old disk", f.stateOf(old), vm.DiskDeleting)
-	equal(t, "what the hosts have in use", [...]Size{f.hosts.Get(from).Used, f.hosts.Get(to).Used}, [...]Size{{}, used})
+	equal(t, "what the hosts have in use", [...]model.Size{f.StoredHosts.Get(from).Used, f.StoredHosts.Get(to).Used}, [...]model.Size{{}, used})
 	f.clear(f.tenant)
 	equal(t, "the move before the start", f.outcome(move), "open")
 	f.report(f.vm("db"), vm.Running, "")
@@ -121,9 +125,11 @@ func TestAMoveSwitchesToNoDiskThatIsNotWhole(t *testing.T) {
 func TestWhateverEndsAMoveEarlyLeavesTheVMItsDisk(t *testing.T) {
 	for want, end := range map[string]func(f *fixture, from, to id.Host){
 		"called off": func(f *fixture, from, _ id.Host) { f.change(moveTo("db", from)) },
-		"cordoned":   func(f *fixture, _, to id.Host) { f.must(Command{CordonHost: &CordonHost{Host: to, Cordoned: true}}) },
-		"revoked":    func(f *fixture, _, to id.Host) { f.must(Command{RevokeHost: &HostCommand{Host: to}}) },
-		"restored":   func(f *fixture, _, _ id.Host) { f.restore() },
+		"cordoned": func(f *fixture, _, to id.Host) {
+			f.must(apply.Command{CordonHost: &apply.CordonHost{Host: to, Cordoned: true}})
+		},
+		"revoked":  func(f *fixture, _, to id.Host) { f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: to}}) },
+		"restored": func(f *fixture, _, _ id.Host) { f.restore() },
 		"no route": func(f *fixture, _, _ id.Host) {
 			f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskReserved, Reason: "no route"})
 		},
@@ -143,7 +149,7 @@ func TestWhateverEndsAMoveEarlyLeavesTheVMItsDisk(t *testing.T) {
 			equal(t, want+": its host, disk and power", fmt.Sprint(f.vm("db").Host, spec.Disk, spec.Stopped), fmt.Sprint(from, old.ID, false))
 			equal(t, "a guest that still runs is left alone", spec.Resumes || spec.Restored || steps == 0, true)
 			equal(t, "who may read its disk", told.Disk(old.ID).Reader, vm.HostKey{})
-			equal(t, "what the target has in use", fmt.Sprint(f.hosts.Get(to).Used, f.hosts.Get(to).ReservedMiB), fmt.Sprint(Size{}, 0))
+			equal(t, "what the target has in use", fmt.Sprint(f.StoredHosts.Get(to).Used, f.StoredHosts.Get(to).ReservedMiB), fmt.Sprint(model.Size{}, 0))
 		}
 	}
 }
@@ -158,7 +164,7 @@ func TestAMoveOutwaitsASlowShutdownAndCutsNoPowerUnasked(t *testing.T) {
 		status, _ := f.Status(f.vm("db"))
 		equal(t, "its status, and whether its power is cut", fmt.Sprint(status, " ", f.spec("db").Force), "running false")
 
-		again := f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "db"}, Force: force}}).Version
+		again := f.change(change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{Name: "db"}, Force: force}}).Version
 		equal(t, "the move, run again", f.outcome(again), "open")
 		equal(t, "its power is cut", f.spec("db").Force, force)
 		moveSteps[1](f, "db")
@@ -169,19 +175,19 @@ func TestAMoveOutwaitsASlowShutdownAndCutsNoPowerUnasked(t *testing.T) {
 
 func TestAnOwnerCannotStartAGuestUnderItsCopyAndIsNotKeptWaiting(t *testing.T) {
 	f, _, to := moveFixture(t)
-	db := &VMRef{Name: "db"}
+	db := &model.VMRef{Name: "db"}
 	move := f.change(moveTo("db", to)).Version
-	stop := f.change(Edit{StopVM: db}).Version
+	stop := f.change(change.Edit{StopVM: db}).Version
 	f.report(f.vm("db"), vm.Stopped, "")
 	equal(t, "the stop and the move", f.outcome(stop)+" "+f.outcome(move), "done open")
 	f.prepared("db")
 	f.report(f.vm("db"), vm.Stopped, "")
-	start := f.change(Edit{StartVM: db}).Version
+	start := f.change(change.Edit{StartVM: db}).Version
 	f.report(f.vm("db"), vm.Stopped, "")
 	equal(t, "it is held off", f.spec("db").Stopped, true)
 	equal(t, "the start", f.outcome(start), "open")
-	for _, edit := range []Edit{{ResetDisk: db}, {UpdateVM: &UpdateVM{VM: *db, DiskMiB: 200}}, {UpdateVM: &UpdateVM{VM: *db, Size: &Size{CPUs: 2}}}} {
-		f.refused(f.edits(edit), CodeConflict, "being moved")
+	for _, edit := range []change.Edit{{ResetDisk: db}, {UpdateVM: &change.UpdateVM{VM: *db, DiskMiB: 200}}, {UpdateVM: &change.UpdateVM{VM: *db, Size: &model.Size{CPUs: 2}}}} {
+		f.refused(f.edits(edit), model.CodeConflict, "being moved")
 	}
 	f.filled("db")
 	f.clear(f.tenant)
@@ -200,7 +206,7 @@ func TestAMoveOutlastsTheLossOfEitherHost(t *testing.T) {
 		f.outcomeHas(move, "open: the host that")
 		again := f.change(moveTo("db", to)).Version
 		f.join(lost)
-		equal(t, "the target is told", f.hosts.Get(to).Reassigned, f.ledger.Version())
+		equal(t, "the target is told", f.StoredHosts.Get(to).Reassigned, f.StoredLedger.Version())
 		equal(t, "the same copy goes on", f.staged("db").ID, staged)
 		f.filled("db")
 		f.clear(f.tenant)
@@ -212,13 +218,13 @@ func TestAMoveOutlastsTheLossOfEitherHost(t *testing.T) {
 func TestADrainKeepsFewGuestsDownAndResumes(t *testing.T) {
 	f, from, _ := moveFixture(t)
 	names := []string{"db", "a", "b", "c"}
-	f.must(Command{CordonHost: &CordonHost{Host: f.hostIDs[1], Cordoned: true}})
+	f.must(apply.Command{CordonHost: &apply.CordonHost{Host: f.hostIDs[1], Cordoned: true}})
 	for _, name := range names[1:] {
 		f.runGuest(name)
 	}
 	f.change(createGuest("new"))
 	to := f.addGuestHost(1000)
-	drain := Command{DrainHost: &DrainHost{Host: from}}
+	drain := apply.Command{DrainHost: &apply.DrainHost{Host: from}}
 	first := f.must(drain).Version
 	equal(t, "a VM with no data has moved at once", f.vm("new").Host, to)
 	f.change(deleteVM("new"))
@@ -232,7 +238,7 @@ func TestADrainKeepsFewGuestsDownAndResumes(t *testing.T) {
 				down = append(down, name)
 			}
 		}
-		equal(t, "how many are down", len(down), min(left, maxTurns))
+		equal(t, "how many are down", len(down), min(left, store.MaxTurns))
 		staged := f.staged(down[0]).ID
 		f.must(drain)
 		moveSteps[1](f, down[0])
@@ -251,10 +257,10 @@ func TestADrainKeepsFewGuestsDownAndResumes(t *testing.T) {
 func TestADiskThatCannotBeCopiedIsNotLeftBehindUnasked(t *testing.T) {
 	f, from, to := moveFixture(t)
 	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskAbsent})
-	f.refused(f.edits(moveTo("db", to)), CodeWouldLoseDisks, "missing")
-	f.refused(Command{DrainHost: &DrainHost{Host: from}}, CodeWouldLoseDisks, "acme/db", "missing")
+	f.refused(f.edits(moveTo("db", to)), model.CodeWouldLoseDisks, "missing")
+	f.refused(apply.Command{DrainHost: &apply.DrainHost{Host: from}}, model.CodeWouldLoseDisks, "acme/db", "missing")
 	f.lose(from)
-	f.refused(Command{DrainHost: &DrainHost{Host: from}}, CodeWouldLoseDisks, "/db is down")
+	f.refused(apply.Command{DrainHost: &apply.DrainHost{Host: from}}, model.CodeWouldLoseDisks, "/db is down")
 }
 
 func TestADiskThatWasNeverMadeMovesAsANewOne(t *testing.T) {
@@ -276,22 +282,22 @@ func TestADiskThatWasNeverMadeMovesAsANewOne(t *testing.T) {
 
 func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 	f, from, _ := moveFixture(t)
-	db, old := VMRef{Name: "db"}, f.disk("db")
-	upload := func(sizeMiB int) Command {
-		return f.edits(Edit{ImportDisk: &ImportDisk{VM: db, Upload: 1, Host: from, SizeMiB: sizeMiB}})
+	db, old := model.VMRef{Name: "db"}, f.disk("db")
+	upload := func(sizeMiB int) apply.Command {
+		return f.edits(change.Edit{ImportDisk: &change.ImportDisk{VM: db, Upload: 1, Host: from, SizeMiB: sizeMiB}})
 	}
-	f.refused(upload(200), CodeConflict, "must be stopped")
-	f.change(Edit{StopVM: &db})
+	f.refused(upload(200), model.CodeConflict, "must be stopped")
+	f.change(change.Edit{StopVM: &db})
 	f.report(f.vm("db"), vm.Ignored, "")
-	f.refused(upload(200), CodeConflict, "must be stopped", "its host has not said")
+	f.refused(upload(200), model.CodeConflict, "must be stopped", "its host has not said")
 	f.report(f.vm("db"), vm.Stopped, "")
 	fits, byQuota := f.LargestImport(f.vm("db"))
-	f.refused(upload(fits+1), CodeNoCapacity)
+	f.refused(upload(fits+1), model.CodeNoCapacity)
 	equal(t, "the room bounds an upload", fits > 600 && !byQuota, true)
-	quotas := f.tenants.Get(f.tenant).Quotas
+	quotas := f.StoredTenants.Get(f.tenant).Quotas
 	quotas.DiskMiB = new(200)
-	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
-	f.refused(upload(201), CodeQuota)
+	f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}})
+	f.refused(upload(201), model.CodeQuota)
 
 	failed := f.must(upload(200)).Version
 	f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskReserved, Reason: "it is gone"})
@@ -304,7 +310,7 @@ func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 	equal(t, "its disk while the guest may run", f.vm("db").Disk, old.ID)
 	f.report(f.vm("db"), vm.Stopped, "")
 	equal(t, "the old disk", f.stateOf(old), vm.DiskDeleting)
-	equal(t, "the tenant's usage", f.tenants.Get(f.tenant).Usage.DiskMiB, 200)
+	equal(t, "the tenant's usage", f.StoredTenants.Get(f.tenant).Usage.DiskMiB, 200)
 	f.report(f.vm("db"), vm.Stopped, "")
 	equal(t, "the import", f.outcome(imported), "done")
 }
@@ -312,24 +318,26 @@ func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 func TestOnlyAnOperatorGivesAVMACopyOfAKeptDisk(t *testing.T) {
 	f, _, other := moveFixture(t)
 	const stray = 77
-	f.must(Command{DiskReports: []DiskReport{{Host: other, Status: vm.DiskStatus{ID: stray, Condition: vm.DiskPresent, Stray: true, SizeMiB: 150}}}})
-	f.change(Edit{StopVM: &VMRef{Name: "db"}})
+	f.must(apply.Command{DiskReports: []model.DiskReport{{Host: other, Status: vm.DiskStatus{ID: stray, Condition: vm.DiskPresent, Stray: true, SizeMiB: 150}}}})
+	f.change(change.Edit{StopVM: &model.VMRef{Name: "db"}})
 	f.report(f.vm("db"), vm.Stopped, "")
-	importOf := func(d id.Disk) Command { return f.edits(Edit{ImportDisk: &ImportDisk{VM: VMRef{Name: "db"}, Kept: d}}) }
+	importOf := func(d id.Disk) apply.Command {
+		return f.edits(change.Edit{ImportDisk: &change.ImportDisk{VM: model.VMRef{Name: "db"}, Kept: d}})
+	}
 	asTenant := importOf(stray)
 	asTenant.Actor = f.tenantToken(f.tenant)
-	f.refused(asTenant, CodeForbidden)
-	f.refused(importOf(f.vm("db").Disk), CodeConflict, "not a kept one")
+	f.refused(asTenant, model.CodeForbidden)
+	f.refused(importOf(f.vm("db").Disk), model.CodeConflict, "not a kept one")
 
 	f.must(importOf(stray))
-	equal(t, "its source", f.order("db").Key, f.hosts.Get(other).Key)
+	equal(t, "its source", f.order("db").Key, f.StoredHosts.Get(other).Key)
 	moveSteps[1](f, "db")
 	moveSteps[2](f, "db")
 	equal(t, "its size, and the kept disk", fmt.Sprint(f.vm("db").DiskMiB, f.Disk(stray).State), fmt.Sprint(150, vm.DiskKept))
 
 	f.report(f.vm("db"), vm.Stopped, "")
 	again := f.must(importOf(stray)).Version
-	f.must(Command{DeleteDisk: &DeleteDisk{Disk: stray}})
+	f.must(apply.Command{DeleteDisk: &apply.DeleteDisk{Disk: stray}})
 	f.outcomeHas(again, "failed: VM db keeps the disk that it had: the kept disk is gone")
 }
 
@@ -337,18 +345,18 @@ func TestAnImageTakesANewURLAndHostsHearOfItsRemoval(t *testing.T) {
 	f, host, _ := moveFixture(t)
 	moved := debian
 	moved.URL = "https://mirror.example/debian"
-	f.must(Command{AddImage: &moved})
-	equal(t, "the URL, and whether the host is told", fmt.Sprint(f.spec("db").Image.URL, f.hosts.Get(host).Reassigned), fmt.Sprint(moved.URL, f.ledger.Version()))
+	f.must(apply.Command{AddImage: &moved})
+	equal(t, "the URL, and whether the host is told", fmt.Sprint(f.spec("db").Image.URL, f.StoredHosts.Get(host).Reassigned), fmt.Sprint(moved.URL, f.StoredLedger.Version()))
 	equal(t, "the size that was measured", f.Image("debian").DiskMiB, imageMiB)
 	moved.SHA256[0]++
-	f.refused(Command{AddImage: &moved}, CodeNameTaken)
+	f.refused(apply.Command{AddImage: &moved}, model.CodeNameTaken)
 
 	alias := debian
 	alias.Name = "alias"
 	f.change(deleteVM("db"))
-	for i, c := range []Command{{AddImage: &alias}, {RemoveImage: &RemoveImage{"debian"}}, {RemoveImage: &RemoveImage{"alias"}}, {AddImage: &alias}} {
+	for i, c := range []apply.Command{{AddImage: &alias}, {RemoveImage: &apply.RemoveImage{Name: "debian"}}, {RemoveImage: &apply.RemoveImage{Name: "alias"}}, {AddImage: &alias}} {
 		f.must(c)
-		equal(t, "how many images hosts may drop", len(reload(t, f.State).Assignment(host).RemovedImages), set(i == 2))
+		equal(t, "how many images hosts may drop", len(reload(t, f.Live).Assignment(host).RemovedImages), model.CountTrue(i == 2))
 	}
 }
 
@@ -356,7 +364,7 @@ func TestTheTrailNamesARebootThatOvertakesAMove(t *testing.T) {
 	f, _, to := moveFixture(t)
 	f.change(moveTo("db", to))
 	f.prepared("db")
-	reboot := f.change(Edit{RebootVM: &VMRef{Name: "db"}})
+	reboot := f.change(change.Edit{RebootVM: &model.VMRef{Name: "db"}})
 	equal(t, "what it did", fmt.Sprint(reboot.Records[0].VMs[0].Did), "[reboot]")
 }
 
@@ -372,7 +380,7 @@ func TestTheMoveOfAPausedGuestNamesTheFullStore(t *testing.T) {
 func TestTheMoveOfAVMThatHadCrashedSucceeds(t *testing.T) {
 	f, _, to := moveFixture(t)
 	f.report(f.vm("db"), vm.Crashed, "it panicked")
-	move := f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "db"}, Host: to}}).Version
+	move := f.change(change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{Name: "db"}, Host: to}}).Version
 	f.prepared("db")
 	f.filled("db")
 	equal(t, "its host", f.vm("db").Host, to)
@@ -385,7 +393,7 @@ func TestAMoveSaysThatItWaitsBehindMovesThatCannotGoOn(t *testing.T) {
 	f, from, to := moveFixture(t)
 	other := f.addGuestHost(1000)
 	for name, on := range map[string]id.Host{"web": from, "late": other} {
-		f.change(Edit{CreateVM: &CreateVM{Name: name, Image: "debian", Host: on}})
+		f.change(change.Edit{CreateVM: &change.CreateVM{Name: name, Image: "debian", Host: on}})
 		f.claim(name)
 		f.reportDisk(f.disk(name), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 2, SizeMiB: imageMiB})
 	}

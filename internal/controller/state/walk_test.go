@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fieldtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -13,8 +15,8 @@ import (
 
 // localFields may differ between replicas. They are scratch space, caches and layouts, whose content the walk reaches some other way or no result rests on.
 var localFields = strings.Fields(`
-	State.loaded State.answered applier.frozen applier.writing applier.prefetcher applier.savedAs fleet.openHosts tenant.vmRenames tenant.groupRenames
-	requests.seen receipts.byKey receipts.scratch history.turns
+	View.Loaded View.answered Live.View Live.applier Txn.Frozen Txn.SavedAs Fleet.OpenHosts TenantEntry.VMRenames TenantEntry.GroupRenames
+	Requests.Seen Receipts.ByKey Receipts.scratch history.Turns
 	Ledger.published working.unpublished working.snapshots working.slots working.dateMS working.events working.scoper working.crossings working.drafted
 	working.windows working.rolling Host.slot Host.before
 `)
@@ -26,14 +28,14 @@ type contents struct {
 	ids map[[2]any]bool
 }
 
-func contentsOf(s *State) contents {
+func contentsOf(s *Live) contents {
 	c := contents{map[string]any{}, map[[2]any]bool{}}
 	c.add("", "", reflect.ValueOf(s))
-	for open := range s.openHosts.withRoom(load{}) {
-		c.add(fmt.Sprint("open host ", open.host), "", reflect.ValueOf(open))
+	for open := range s.OpenHosts.WithRoom(store.Load{}) {
+		c.add(fmt.Sprint("open host ", open.Host), "", reflect.ValueOf(open))
 	}
-	for _, t := range append(s.ledger.Tenants(), id.Fleet) {
-		c.add(fmt.Sprint("window of ", t), "", reflect.ValueOf([]any{s.ledger.Floor(t), s.ledger.Table(t).Encode(), s.ledger.Enforced(t, s.ledger.Version())}))
+	for _, t := range append(s.StoredLedger.Tenants(), id.Fleet) {
+		c.add(fmt.Sprint("window of ", t), "", reflect.ValueOf([]any{s.StoredLedger.Floor(t), s.StoredLedger.Table(t).Encode(), s.StoredLedger.Enforced(t, s.StoredLedger.Version())}))
 	}
 	return c
 }
@@ -94,38 +96,38 @@ func (c contents) differences(other contents) (paths []string) {
 			}
 		}
 	}
-	return sortedSet(paths)
+	return model.SortedSet(paths)
 }
 
 // pastFields say where something came from, or wait for hosts to enforce a deletion. So they may name what is gone.
 var pastFields = strings.Fields(`
-	Disk.Tenant Disk.VM leftDisk.tenant leftDisk.vm Disk.Handover Note.Disk Note.Host noting.Synced noting.Failed Verdict.To Host.Drained Release.Tenant Failure.VM ask.Staged
+	Disk.Tenant Disk.VM leftDisk.tenant leftDisk.vm Disk.Handover Note.Disk Note.Host Noting.Synced Noting.Failed Verdict.To Host.Drained Release.Tenant Failure.VM Ask.Staged
 	Disk.Snapshot VM.Snapshot Verdict.On Scope.Groups Token.Parent descent.maker leavingNAT.Host vacatedNAT.Host
 	DiskSnapshot.Tenant DiskSnapshot.VM DiskSnapshot.Disk DiskSnapshot.Groups DiskSnapshot.Parent DiskSnapshot.Series
 	Chore.VM KeptName.Tenant Series.Tenant Series.First SnapshotJob.ID
-	tenancy.awaited tenancy.followers awaited.Tenants Host.tenants Seat.Host Machine.Host operation.Tenant operations.debt operations.failed operations.openCount
-	conditionKey.tenant conditionKey.vm debt.Tenant debt.VM debtKey.tenant debtKey.vm
+	tenancy.Awaited tenancy.Followers Awaited.Tenants Host.tenants Seat.Host Machine.Host StoredOperation.Tenant operations.Debt operations.Failed operations.OpenCount
+	ConditionKey.Tenant ConditionKey.VM Debt.Tenant Debt.VM DebtKey.Tenant DebtKey.VM
 `)
 
 // dangling lists the ids that name nothing.
-func (c contents) dangling(s *State) (found []string) {
+func (c contents) dangling(s *Live) (found []string) {
 	for key := range c.ids {
 		exists := true
 		switch target := key[1].(type) {
 		case id.Host:
-			exists = s.hosts.Get(target) != nil
+			exists = s.StoredHosts.Get(target) != nil
 		case id.Tenant:
-			exists = target == id.Fleet || s.tenants.Get(target) != nil
+			exists = target == id.Fleet || s.StoredTenants.Get(target) != nil
 		case id.VM:
 			exists = s.FindVM(target) != nil
 		case id.Group:
-			exists = s.findGroup(target) != nil
+			exists = s.FindGroup(target) != nil
 		case id.Disk:
 			exists = s.Disk(target) != nil
 		case id.Snapshot:
-			exists = s.snapshots.all.Get(target) != nil
-		case TokenID:
-			exists = s.tokens.Get(target) != nil
+			exists = s.Snapshots.All.Get(target) != nil
+		case model.TokenID:
+			exists = s.StoredTokens.Get(target) != nil
 		}
 		if !exists && !slices.Contains(pastFields, key[0].(string)) {
 			found = append(found, fmt.Sprint(key))

@@ -14,7 +14,7 @@ func TestABatchThatIsOfferedAgainIsBookedOnce(t *testing.T) {
 	batch := vm.Batch{ID: vm.BatchID{Tally: 1}, Counts: []vm.Count{{Tenant: 1, VM: 1}}}
 	for _, want := range []int{1, 0} {
 		c := collection{offers: map[id.Host]offer{1: {Batch: batch}}}
-		rows, _ := c.book(&h, Period{0, 10}, state.New())
+		rows, _ := c.book(&h, Period{0, 10}, state.New().View)
 		equal(t, "the rows with the bytes", len(rows), want)
 	}
 }

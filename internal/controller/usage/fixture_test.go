@@ -42,15 +42,16 @@ func must[T any](v T, err error) T {
 type world struct {
 	t testing.TB
 
-	mu            sync.Mutex
-	rand          *rand.Rand
-	state, frozen *state.State
-	operator      state.TokenID
-	host          id.Host
-	tenant        id.Tenant
-	nodes         [3]node
-	leader        int
-	term          uint64
+	mu       sync.Mutex
+	rand     *rand.Rand
+	state    *state.Live
+	frozen   *state.State
+	operator state.TokenID
+	host     id.Host
+	tenant   id.Tenant
+	nodes    [3]node
+	leader   int
+	term     uint64
 	// loss is the chance that a request, or its answer, is lost.
 	loss      float64
 	port      filter.Reading

@@ -4,7 +4,7 @@ tests:
     run: TestNoBlockIsLiftedBeforeARuleThatEndsEarlier
     says: and so the block
 edits:
-  - file: internal/controller/state/expiry_turns.go
+  - file: internal/controller/state/apply/expiry_turns.go
     old: |
       (rule == 0 || due < rule)
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAddingABlockAgainNeverEndsItSooner
     says: an extension overtook
 edits:
-  - file: internal/controller/state/expiry.go
+  - file: internal/controller/state/apply/expiry.go
     old: |
       && b.Timed == x.Timed
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestATenantCannotLiftTheOperatorsBlock
     says: forbidden
 edits:
-  - file: internal/controller/state/edit_blocks.go
+  - file: internal/controller/state/change/blocks.go
     old: |
       return b.ByOperator == e.byOperator && (
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestALeapOfTheDateLiftsNoBlockUntilItHasStoodForADay
     says: "early"
 edits:
-  - file: internal/controller/state/tenant_block_life.go
+  - file: internal/controller/state/model/block.go
     old: |
       + cal.leapt(b.TimedAt, now)
     new: |

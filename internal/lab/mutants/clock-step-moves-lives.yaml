@@ -4,7 +4,7 @@ tests:
     run: TestLivesAndDatesFollowTrueTime
     says: "outlasts its end"
 edits:
-  - file: internal/controller/state/term.go
+  - file: internal/controller/state/change/term.go
     old: |
       t.Life != 0} }
     new: |

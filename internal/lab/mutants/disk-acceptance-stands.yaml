@@ -4,7 +4,7 @@ tests:
     run: TestAnAcceptanceHoldsForOneOldCopyOnce
     says: the order stands
 edits:
-  - file: internal/controller/state/fleet_disk_reports.go
+  - file: internal/controller/state/store/disk_reports.go
     old: |
       now.Accepted = d.Accepted && status.Signs.Has(vm.OldCopy)
     new: |

@@ -4,8 +4,8 @@ tests:
     run: TestDisksKeepTheirPromises
     says: No VM
 edits:
-  - file: internal/controller/state/tenant_disk.go
+  - file: internal/controller/state/apply/vm_disk.go
     old: |
-      return v.HasRun || v.Disk != 0 && w.Disk(v.Disk).mayHoldData()
+      return v.HasRun || v.Disk != 0 && w.Disk(v.Disk).MayHoldData()
     new: |
       return v.HasRun

@@ -4,8 +4,8 @@ tests:
     run: TestDisksKeepTheirPromises
     says: "seed "
 edits:
-  - file: internal/controller/state/transfer.go
+  - file: internal/controller/state/apply/transfer.go
     old: |
-      case step == TransferStopping && v.isOff():
+      case step == model.TransferStopping && v.IsOff():
     new: |
-      case step == TransferStopping:
+      case step == model.TransferStopping:

@@ -4,7 +4,7 @@ tests:
     run: TestDisksKeepTheirPromises
     says: No VM boots a blank disk unasked
 edits:
-  - file: internal/controller/state/tenant_disk.go
+  - file: internal/controller/state/change/disk.go
     old: |
       v.DiskLost, v.Stopped, v.Suspended, v.MakesDisk = true, true, false, false
     new: |

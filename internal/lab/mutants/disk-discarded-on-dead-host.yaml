@@ -4,8 +4,8 @@ tests:
     run: TestDisksKeepTheirPromises
     says: No disk is lost
 edits:
-  - file: internal/controller/state/fleet_disk.go
+  - file: internal/controller/state/apply/disk.go
     old: |
-      if discarded && !h.reachesStore() {
+      if discarded && !h.ReachesStore() {
     new: |
       if false {

@@ -4,7 +4,7 @@ tests:
     run: TestNoOldDiskBootsUnlessItIsAccepted
     says: No generation falls
 edits:
-  - file: internal/controller/state/fleet_accept.go
+  - file: internal/controller/state/apply/accept.go
     old: |
       plain.Accepted = false
     new: |

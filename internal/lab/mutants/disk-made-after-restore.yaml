@@ -4,7 +4,7 @@ tests:
     run: TestDisksKeepTheirPromises
     says: No VM boots a blank disk unasked
 edits:
-  - file: internal/controller/state/fleet_disk_restore.go
+  - file: internal/controller/state/apply/disk_restore.go
     old: |
       restored.State, restored.Refusal, restored.Reclaimed, restored.RanOn = vm.DiskReady, "", false, false
     new: |

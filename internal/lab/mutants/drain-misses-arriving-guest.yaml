@@ -4,7 +4,7 @@ tests:
     run: TestMishapsBreakNoPromises
     says: "A success is true"
 edits:
-  - file: internal/controller/state/fleet_drain.go
+  - file: internal/controller/state/apply/drain.go
     old: |
       for _, v := range arriving { // The cordon recalls each.
     new: |

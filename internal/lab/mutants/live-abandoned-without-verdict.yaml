@@ -4,8 +4,8 @@ tests:
     run: TestDisksKeepTheirPromises
     says: "seed "
 edits:
-  - file: internal/controller/state/transfer_live.go
+  - file: internal/controller/state/apply/transfer_live.go
     old: |
-      case w.hasStayed(v):
+      case w.HasStayed(v):
     new: |
-      case v.Transfer.Step == TransferRecalling:
+      case v.Transfer.Step == model.TransferRecalling:

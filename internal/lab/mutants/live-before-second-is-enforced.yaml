@@ -4,8 +4,8 @@ tests:
     run: TestLiveMovesKeepThePromises
     says: "seed "
 edits:
-  - file: internal/controller/state/transfer_live.go
+  - file: internal/controller/state/apply/transfer_live.go
     old: |
-      case step == TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.hosts.Get(v.Transfer.To).reachesStore():
+      case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.StoredHosts.Get(v.Transfer.To).ReachesStore():
     new: |
-      case step == TransferBinding:
+      case step == model.TransferBinding:

@@ -4,7 +4,7 @@ tests:
     run: TestDisksKeepTheirPromises
     says: No disk is lost
 edits:
-  - file: internal/controller/state/transfer_live.go
+  - file: internal/controller/state/apply/transfer_live.go
     old: |
       w.keepDisk(former)
     new: |

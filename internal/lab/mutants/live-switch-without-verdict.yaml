@@ -4,8 +4,8 @@ tests:
     run: TestDisksKeepTheirPromises
     says: "seed "
 edits:
-  - file: internal/controller/state/transfer_live.go
+  - file: internal/controller/state/apply/transfer_live.go
     old: |
-      case arrived && (w.hasLeft(v) || w.ledger.Host(v.Host).Off):
+      case arrived && (w.HasLeft(v) || w.StoredLedger.Host(v.Host).Off):
     new: |
       case arrived:

@@ -4,7 +4,7 @@ tests:
     run: TestNamesKeepThePromises
     says: "is confirmed"
 edits:
-  - file: internal/controller/state/change_names.go
+  - file: internal/controller/state/change/names.go
     old: |
       policy.VM{ID: v.ID, Addr: v.Addr}
     new: |

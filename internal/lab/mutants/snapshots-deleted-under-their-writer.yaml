@@ -4,7 +4,7 @@ tests:
     run: TestADeletionWaitsForACutOffHostThatMayStillWrite
     says: the other host's orders
 edits:
-  - file: internal/controller/state/tenant_snapshot_commands.go
+  - file: internal/controller/state/apply/snapshot_commands.go
     old: |
       Writing: true,
     new: |

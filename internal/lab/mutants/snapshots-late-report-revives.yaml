@@ -4,8 +4,8 @@ tests:
     run: TestTheLateReportOfACaptureIsNotTakenForItsSweep
     says: forgotten before its sweep
 edits:
-  - file: internal/controller/state/tenant_snapshot_work.go
+  - file: internal/controller/state/store/snapshot_work.go
     old: |
-      r.Status.SnapshotJob != found.job()
+      r.Status.SnapshotJob != found.Job()
     new: |
-      r.Status.Task != vm.TakeSnapshot && found.State == SnapshotCreating
+      r.Status.Task != vm.TakeSnapshot && found.State == model.SnapshotCreating

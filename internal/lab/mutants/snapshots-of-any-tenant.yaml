@@ -4,7 +4,7 @@ tests:
     run: TestSnapshotsKeepTheirPromises
     says: another's disk
 edits:
-  - file: internal/controller/state/tenant_snapshot.go
+  - file: internal/controller/state/store/snapshot.go
     old: |
       found != nil && found.Tenant == owner {
     new: |

@@ -4,13 +4,13 @@ tests:
     run: TestSnapshotsKeepTheirPromises
     says: stays whole
 edits:
-  - file: internal/controller/state/tenant_snapshot_work.go
+  - file: internal/controller/state/store/snapshot_work.go
     old: |
-      return s.snapshots.children.Get(snapshot.ID) > 0
+      return s.Snapshots.children.Get(snapshot.ID) > 0
     new: |
       return false
-  - file: internal/controller/state/tenant_snapshot_work.go
+  - file: internal/controller/state/store/snapshot_work.go
     old: |
       if snapshot.Parent != 0 {
     new: |
-      if s.snapshots.all.Get(snapshot.Parent) != nil {
+      if s.Snapshots.All.Get(snapshot.Parent) != nil {

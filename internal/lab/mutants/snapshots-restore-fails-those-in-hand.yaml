@@ -4,11 +4,11 @@ tests:
     run: TestSnapshotsKeepTheirPromises
     says: stays whole
 edits:
-  - file: internal/controller/state/tenant_snapshot_work.go
+  - file: internal/controller/state/apply/snapshot_work.go
     old: |
-      for _, s := range w.snapshotsUnderWay() {
+      for _, s := range w.SnapshotsUnderWay() {
     new: |
-      for _, s := range w.snapshotsUnderWay() {
+      for _, s := range w.SnapshotsUnderWay() {
       	w.failSnapshot(s, "restored")
       }
-      for _, s := range w.snapshotsUnderWay() {
+      for _, s := range w.SnapshotsUnderWay() {

@@ -4,8 +4,8 @@ tests:
     run: TestRandomHistoriesKeepEveryVMWithinItsBounds
     says: two members share a host
 edits:
-  - file: internal/controller/state/fleet_placement.go
+  - file: internal/controller/state/place/place.go
     old: |
-      s.load < 1e6 && b.allowHost(s.host) &&
+      s.Load < 1e6 && b.AllowHost(s.Host) &&
     new: |
-      s.load < 1e6 &&
+      s.Load < 1e6 &&

@@ -4,8 +4,8 @@ tests:
     run: TestSuspensionsKeepThePromises
     says: "One firewall"
 edits:
-  - file: internal/controller/state/tenant_quarantine.go
+  - file: internal/controller/state/change/quarantine.go
     old: |
-      len(ed.tenant.Quarantines) > 0, len(ed.quarantines) > 0
+      len(ed.Tenant.Quarantines) > 0, len(ed.Quarantines) > 0
     new: |
-      len(ed.tenant.Quarantines) > 0 && !ed.tenant.Quarantines[0].Suspends, len(ed.quarantines) > 0 && !ed.quarantines[0].Suspends
+      len(ed.Tenant.Quarantines) > 0 && !ed.Tenant.Quarantines[0].Suspends, len(ed.Quarantines) > 0 && !ed.Quarantines[0].Suspends

@@ -4,7 +4,7 @@ tests:
     run: TestARestoreNamesTheLatestDiskThatIsLeft
     says: the middle disk is spared
 edits:
-  - file: internal/controller/state/fleet_disk_notes.go
+  - file: internal/controller/state/store/disk_notes.go
     old: |-
       return left.State == vm.DiskDeleting && !left.Discarded
     new: |-

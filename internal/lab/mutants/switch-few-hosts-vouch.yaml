@@ -4,7 +4,7 @@ tests:
     run: TestRestoresKeepToTheLastSwitch
     says: No old copy boots
 edits:
-  - file: internal/controller/state/fleet_disk_restore.go
+  - file: internal/controller/state/apply/disk_restore.go
     old: |
       2*heard < asked
     new: |

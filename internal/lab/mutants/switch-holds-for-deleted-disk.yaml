@@ -4,7 +4,7 @@ tests:
     run: TestRestoresKeepToTheLastSwitch
     says: No VM is held for a disk that nobody has
 edits:
-  - file: internal/controller/state/fleet_disk_restore.go
+  - file: internal/controller/state/store/disk_restore.go
     old: |
       case record == nil && (h == nil || h.Store.Census != 0 || h.Store.Accepted > n.Version):
     new: |

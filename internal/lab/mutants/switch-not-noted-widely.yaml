@@ -4,7 +4,7 @@ tests:
     run: TestRestoresKeepToTheLastSwitch
     says: No old copy boots
 edits:
-  - file: internal/controller/state/fleet_disk_notes.go
+  - file: internal/controller/state/apply/disk_notes.go
     old: |
       widely = !await(left.Host) || widely
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestNoVMIsHeldForADiskThatItNeverWentOnWith
     says: never made
 edits:
-  - file: internal/controller/state/fleet_disk_notes.go
+  - file: internal/controller/state/apply/disk_notes.go
     old: |
       d.Noting != nil || d.State != vm.DiskReady || d.Fault
     new: |

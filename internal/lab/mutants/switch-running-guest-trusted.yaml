@@ -4,8 +4,8 @@ tests:
     run: TestRestoresKeepToTheLastSwitch
     says: No old copy boots
 edits:
-  - file: internal/controller/state/fleet_disk_restore.go
+  - file: internal/controller/state/apply/disk_restore.go
     old: |
       running := *d
     new: |
-      running := *d.beyondDoubt()
+      running := *d.BeyondDoubt()

@@ -4,8 +4,8 @@ tests:
     run: TestRandomHistoriesKeepEveryVMWithinItsBounds
     says: a VM is in its zone
 edits:
-  - file: internal/controller/state/fleet_zone.go
+  - file: internal/controller/state/store/zone.go
     old: |
-      vms := s.vmsOn(h)
+      vms := s.VMsOn(h)
     new: |
-      var vms []*VM
+      var vms []*model.VM

@@ -48,7 +48,7 @@ func newAdmission(c *controller, salt uint64) *admission {
 }
 
 func (a *admission) submit(command *state.Command, encoded []byte) *attempt {
-	now, impact := a.c.clock(), a.c.replica.State().Impact(command)
+	now, impact := a.c.clock(), command.Impact(a.c.replica.State())
 	w := a.c.w
 	d := w.demands[command.Change.Tenant]
 	d.paidAt = max(d.paidAt, w.now).Add(time.Duration(impact.Ops) * time.Second / modestRate)

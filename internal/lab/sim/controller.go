@@ -260,7 +260,7 @@ func (c *controller) flush() {
 // Apply implements core.Machine.
 func (c *controller) Apply(commands [][]byte) {
 	var before int
-	c.replica.View(func(s *state.State) { before = int(s.Ledger().Version()) })
+	c.replica.View(func(s *state.Live) { before = int(s.Ledger().Version()) })
 	for i, command := range commands {
 		c.w.committed(c, before+i, command)
 	}

@@ -40,7 +40,7 @@ func TestAHostWhosePullsFailSaysSo(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.tenantCount, w.pool.Bits = 2, 28 }, func(w *world) {
 		h, loaded := w.ordinary(), w.tenants[1]
 		cutOff := func() (is bool) {
-			w.leader().replica.View(func(s *state.State) {
+			w.leader().replica.View(func(s *state.Live) {
 				record, _ := s.Host(h.id)
 				is = record.CutOff
 			})

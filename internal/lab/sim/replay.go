@@ -48,5 +48,5 @@ func (w *world) replay() {
 		r.Lanes()[0].Turn(now, new(replica.Outbox))
 	}
 	r.Overview(now)
-	r.View(func(s *state.State) { w.digest(fmt.Sprint("a replay in batches of ", size), s) })
+	r.View(func(s *state.Live) { w.digest(fmt.Sprint("a replay in batches of ", size), s) })
 }

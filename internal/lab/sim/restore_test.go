@@ -43,7 +43,7 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 		restored, err := state.Load(bytes.NewReader(backup.Bytes()))
 		w.must(err)
 		start, v := c.halt(false), restored.Ledger().Version()
-		c.disk.Data, w.truth.State, w.truth.log, w.truth.results = memory.Seed(backup.Bytes()), restored, w.truth.log[:v], w.truth.results[:v]
+		c.disk.Data, w.truth.Live, w.truth.log, w.truth.results = memory.Seed(backup.Bytes()), restored, w.truth.log[:v], w.truth.results[:v]
 		start()
 		w.administer(state.Command{Restore: &state.Restore{Epoch: restored.Ledger().Epoch() + 2, Revision: revision.Current}})
 		for _, h := range w.hosts {

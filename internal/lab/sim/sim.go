@@ -148,7 +148,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		schedule: s, net: &network{schedule: s}, trace: trace, healing: true,
 		traffic: traffic{owners: map[policy.Addr][]id.VM{}},
-		truth:   truth{State: state.New(), waiting: map[uint64]func(state.Result){}},
+		truth:   truth{Live: state.New(), waiting: map[uint64]func(state.Result){}},
 		demands: map[id.Tenant]demand{},
 		outcome: Outcome{Seed: seed, Paths: map[Path]bool{}},
 	}
@@ -362,20 +362,20 @@ func (w *world) heal() {
 	if w.halted {
 		return
 	}
-	w.digest("the log", w.truth.State)
+	w.digest("the log", w.truth.Live)
 	for _, c := range w.controllers {
-		c.replica.View(func(s *state.State) { w.digest(c.name, s) })
+		c.replica.View(func(s *state.Live) { w.digest(c.name, s) })
 	}
-	pick(w.schedule, w.controllers...).replica.View(func(s *state.State) {
+	pick(w.schedule, w.controllers...).replica.View(func(s *state.Live) {
 		for _, t := range w.tenants {
-			w.rec.Final = append(w.rec.Final, final(s, t))
+			w.rec.Final = append(w.rec.Final, final(s.View, t))
 		}
 	})
 	w.replay()
 	w.rec.End = w.now
 }
 
-func (w *world) digest(name string, s *state.State) {
+func (w *world) digest(name string, s *state.Live) {
 	hash := sha256.New()
 	w.must(s.Snapshot()(hash))
 	w.rec.Digests = append(w.rec.Digests, record.Digest{Replica: name, Version: record.Version(s.Ledger().Version()), Sum: string(hash.Sum(nil))})

@@ -20,7 +20,7 @@ import (
 // No client could be answered or see a confirmation sooner, so a record stamped
 // from here holds the product to the tightest times.
 type truth struct {
-	*state.State
+	*state.Live
 	log      [][]byte
 	results  []fingerprint.Sum // the running hash after each command
 	operator state.TokenID

@@ -18,7 +18,7 @@ const (
 	editsPerRequest = 8
 	// statementsPerEdit is a few times what an ordinary edit takes.
 	statementsPerEdit = 5000
-	counted           = "./testdata/rig,../../controller/state,../../core/...,slices,maps,sort"
+	counted           = "./testdata/rig,../../controller/state/...,../../core/...,slices,maps,sort"
 )
 
 func run(t *testing.T, name string, args ...string) string {

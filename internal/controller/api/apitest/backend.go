@@ -52,7 +52,7 @@ type Backend struct {
 	operator state.TokenID
 
 	mu         sync.RWMutex
-	state      *state.State
+	state      *state.Live
 	frozen     *state.State // what the API is shown
 	guard      cowtest.Guard
 	faults     Faults

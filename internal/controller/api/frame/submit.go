@@ -70,7 +70,7 @@ func (s *Server) awaitTurn(ctx context.Context, cmd *state.Command) (*scheduler.
 	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
 		r.Bytes = len(cmd.Encode())
 	}
-	s.Backend.Peek(func(st *state.State) { r.Impact = st.Impact(cmd) })
+	s.Backend.Peek(func(st *state.State) { r.Impact = cmd.Impact(st) })
 	r.Class = scheduler.ClassOf(r.Impact)
 	ticket, err := s.Writes.Enter(ctx, r)
 	c.Queued += time.Since(arrived)

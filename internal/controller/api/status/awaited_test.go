@@ -15,7 +15,7 @@ func TestAWitnessThatIsAwaitedAtItsOldAddressIsNotCalledAbsent(t *testing.T) {
 	operator := st.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
 	host := st.Apply(&state.Command{Actor: operator, EnrolHost: &state.EnrolHost{Name: "moved", Capacity: state.DefaultSize()}}).Host
 	st.Apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
-	problems := hostProblems(st, rollout.Overview{Hosts: []rollout.HostStatus{{Host: host, State: rollout.HostLeased, Awaited: true}}})
+	problems := hostProblems(st.View, rollout.Overview{Hosts: []rollout.HostStatus{{Host: host, State: rollout.HostLeased, Awaited: true}}})
 	says := func(text string) bool {
 		return slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, text) })
 	}

@@ -25,8 +25,8 @@ func TestStatusNamesOnlyTheControllersAtFault(t *testing.T) {
 	} {
 		st, sound := state.New(), consensus.Peer{ID: 1, Reachable: true, Sure: true}
 		c.peer.ID, c.peer.Reachable, c.peer.Sure = 2, true, true
-		got := strings.Join(controllerProblems(st, consensus.Status{ID: 1}, []consensus.Peer{sound, c.peer}, true, c.commits), "\n")
-		if !strings.Contains(got, c.want) || (got == "") != (c.want == "") || strings.Contains(got, view.ControllerName(st, sound.ID)) {
+		got := strings.Join(controllerProblems(st.View, consensus.Status{ID: 1}, []consensus.Peer{sound, c.peer}, true, c.commits), "\n")
+		if !strings.Contains(got, c.want) || (got == "") != (c.want == "") || strings.Contains(got, view.ControllerName(st.View, sound.ID)) {
 			t.Errorf("with %+v, the problems are %q", c, got)
 		}
 	}
@@ -43,7 +43,7 @@ func TestAHistoryThatCannotBeAskedIsAProblemOnlyOfAControllerThatCouldAnswer(t *
 
 func TestOnlyADifferenceBetweenWorkingControllersIsNamed(t *testing.T) {
 	st, rollCall := state.New(), []consensus.Peer{{ID: 1, Reachable: true}, {ID: 2, Reachable: true}, {ID: 3, Reachable: true, Halted: "it differs"}}
-	if got := differenceProblems(st, 1, []consensus.NodeID{2, 3, 4}, rollCall); len(got) != 1 || !strings.Contains(got[0], view.ControllerName(st, 2)) {
+	if got := differenceProblems(st.View, 1, []consensus.NodeID{2, 3, 4}, rollCall); len(got) != 1 || !strings.Contains(got[0], view.ControllerName(st.View, 2)) {
 		t.Errorf("the problems are %q", got)
 	}
 }

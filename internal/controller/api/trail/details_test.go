@@ -79,8 +79,8 @@ func TestTheDocumentListsEveryAction(t *testing.T) {
 	listed := strings.Split(field.Tag.Get("enum"), ",")
 	for _, source := range []struct{ files, pattern, actions string }{
 		{"*.go", `all\.add\([^"\n]*, "([a-z_]+)", `, "$1"},
-		{"../../state/record*.go", `compare\("(\w+)"`, "create_$1 update_$1 delete_$1"},
-		{"../../state/record.go", `\{"(\w+)", `, "${1}_vm"},
+		{"../../state/apply/record*.go", `compare\("(\w+)"`, "create_$1 update_$1 delete_$1"},
+		{"../../state/change/record.go", `\{"(\w+)", `, "${1}_vm"},
 	} {
 		files, _ := filepath.Glob(source.files)
 		pattern, actions := regexp.MustCompile(source.pattern), []string(nil)

@@ -113,7 +113,7 @@ func (i *importing) plan(st *state.State, in *diskUpload) error {
 	if err != nil {
 		return err
 	}
-	if _, refusal := st.DryRun(&state.Command{At: i.Server.Now(), Actor: i.Token.ID, Change: change}); refusal != nil {
+	if _, refusal := (&state.Command{At: i.Server.Now(), Actor: i.Token.ID, Change: change}).DryRun(st); refusal != nil {
 		return refusal
 	}
 	largestMiB, byQuota := st.LargestImport(v)

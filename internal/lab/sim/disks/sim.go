@@ -44,7 +44,7 @@ type world struct {
 	*rand.Rand
 	Outcome
 	now      time.Time
-	log      *state.State
+	log      *state.Live
 	operator state.TokenID
 	tenants  []id.Tenant
 	hosts    []*host

@@ -13,7 +13,7 @@ const NeverFalls Promise = "No generation falls"
 type generations struct {
 	// highest are those that the log heardBy has given hosts.
 	highest map[id.Disk]vm.Generation
-	heardBy *state.State
+	heardBy *state.Live
 	// accepted counts the operator's words on each disk that no host has acted on.
 	accepted map[id.Disk]int
 }

@@ -24,7 +24,7 @@ import (
 const fullGroups, rulesInEach = 49, 398
 
 type rig struct {
-	*State
+	*Live
 	now       Time
 	operator  TokenID
 	tenant    id.Tenant
@@ -70,7 +70,7 @@ func (r *rig) try(name string, want Code, edits ...Edit) {
 	}
 	measure(name, func() int {
 		c := r.edits(edits...)
-		impact := r.Impact(&c)
+		impact := c.Impact(r.View)
 		if err := r.apply(c).Err; (err == nil) != (want == "") || err != nil && err.Code != want {
 			r.surprises = errors.Join(r.surprises, fmt.Errorf("%s: got %#v, want %q", name, err, want))
 		}
@@ -104,7 +104,7 @@ func blocks(set RuleSetID, from, n int) *BlockList {
 }
 
 func newRig() *rig {
-	r := &rig{State: New(), now: 1_700_000_000_000, tried: map[string]bool{}}
+	r := &rig{Live: New(), now: 1_700_000_000_000, tried: map[string]bool{}}
 	r.operator = r.must(Command{Genesis: &Genesis{Epoch: 1, Revision: revision.Current}}).Token
 	for i := range 20 {
 		name := fmt.Sprint("h", i)
@@ -208,7 +208,7 @@ func (r *rig) tryExpiries() {
 	for hour := range 2 {
 		r.now += Time(time.Hour.Milliseconds())
 		measure(fmt.Sprint("expiry-", hour), func() int {
-			r.must(Command{Expire: new(ExpiryTurns).Next(r.State, r.now)})
+			r.must(Command{Expire: new(ExpiryTurns).Next(r.View, r.now)})
 			return window
 		})
 	}

@@ -1,0 +1,74 @@
+package apply
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// These are in edits, as Impact counts them.
+const (
+	// expiryWork is how much one command takes on. Its last group may go beyond that.
+	expiryWork      = 4000
+	blockExpiryWork = 2
+	// leastExpiryWork is what a group counts for, and a tenant's turn, however little of it ends.
+	leastExpiryWork = expiryWork / model.ExpiredAtOnce
+)
+
+// ExpiryTurns shares the commands that end rules and blocks evenly between the tenants that have any due. The zero value is ready.
+type ExpiryTurns struct {
+	last id.Tenant
+}
+
+// Next returns the command to log now, or nil.
+func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
+	due := model.SortedSet(slices.Concat(s.GroupAgenda.TenantsDue(now), s.BlockAgenda.TenantsDue(now), s.DatedBlocks.TenantsDue(model.Time(s.Calendar().Until(now)))))
+	from, _ := slices.BinarySearch(due, x.last+1)
+	c, share := new(Expire), max(expiryWork/max(len(due), 1), leastExpiryWork)
+	for i, work := 0, 0; i < len(due) && work < expiryWork; i++ {
+		x.last = due[(from+i)%len(due)]
+		took := c.addBlocks(s, x.last, now, share)
+		if took == 0 {
+			took = c.addGroups(s, x.last, now, share)
+		}
+		if took > 0 {
+			work += max(took, leastExpiryWork)
+		}
+	}
+	if s.OwesLives() {
+		c.Committed = s.StoredLedger.Version()
+	} else if c.Blocks == nil && c.Groups == nil {
+		return nil
+	}
+	return c
+}
+
+// addBlocks leaves those that are due after the tenant's next rule, since a lift must not let a packet pass by a rule that was to end first.
+func (c *Expire) addBlocks(s *store.View, t id.Tenant, now model.Time, share int) (work int) {
+	rule, cal := s.GroupAgenda.Next(t), s.Calendar()
+	for _, blocks := range [...]*store.Agenda[*model.Block]{&s.BlockAgenda, &s.DatedBlocks} {
+		for _, b := range blocks.Of(t) {
+			if b.End(cal) > now || work >= share {
+				break
+			}
+			if due := b.Due(cal, now); due <= now && !b.Owes() && (rule == 0 || due < rule) {
+				c.Blocks, work = append(c.Blocks, ExpiredBlock{Tenant: t, Key: b.BlockKey, Timed: b.Timed}), work+blockExpiryWork
+			}
+		}
+	}
+	return work
+}
+
+func (c *Expire) addGroups(s *store.View, t id.Tenant, now model.Time, share int) (work int) {
+	for at, due := range s.GroupAgenda.Of(t) {
+		if at > now || work >= share {
+			break
+		}
+		g := s.FindGroup(due.Group)
+		c.Groups, c.RulesUntil = append(c.Groups, g.ID), now
+		work += max(min(len(g.Rules), len(g.Ends))+g.Bulk(), leastExpiryWork)
+	}
+	return work
+}

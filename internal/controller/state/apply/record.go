@@ -1,0 +1,84 @@
+package apply
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// record notes that the command did something, at most once for each tenant, after it is stored.
+// The result is valid until the next call.
+func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *model.Record {
+	r := model.Record{Version: w.version, At: w.at, Tenant: t, What: what}
+	if w.actor != nil {
+		r.Actor, r.ActorName, r.ActorRole = w.actor.ID, w.actor.Name, w.actor.Role
+	}
+	a := model.Awaited{Version: w.version, Tenants: awaits}
+	r.Waits = !w.IsEnforced(t, a)
+	if r.Waits {
+		w.Awaited.Set(w.Gen, t, append(w.Awaited.Get(t), a))
+	}
+	r.Lag = w.lag(t)
+	w.touch(t)
+	w.result.Records = append(w.result.Records, r)
+	return &w.result.Records[len(w.result.Records)-1]
+}
+
+// confirmRecords notes which of a tenant's records have come to be enforced.
+func (w *write) confirmRecords(t id.Tenant) {
+	var done []id.Version
+	for _, a := range w.Awaited.Get(t) {
+		if w.IsEnforced(t, a) {
+			done = append(done, a.Version)
+		}
+	}
+	switch all := w.Awaited.Get(t); len(done) {
+	case 0:
+		return
+	case len(all):
+		w.Awaited.Delete(w.Gen, t)
+	default:
+		w.Awaited.Set(w.Gen, t, slices.DeleteFunc(slices.Clone(all), func(a model.Awaited) bool {
+			_, isDone := slices.BinarySearch(done, a.Version)
+			return isDone
+		}))
+	}
+	w.result.Records = append(w.result.Records, model.Record{Version: w.version, At: w.at, Tenant: t, Confirms: done, Lag: w.lag(t)})
+}
+
+func (w *write) lag(t id.Tenant) id.Version {
+	switch waiting := w.Awaited.Get(t); {
+	case len(waiting) == 0:
+		return 1
+	default:
+		return w.version - waiting[0].Version + 2
+	}
+}
+
+// recordChange leaves no record of a change with no effect, so that such calls cannot push history out.
+func (w *write) recordChange(ed *change.Editor, e *change.Effect, quarantines []model.Quarantine) {
+	floating, cut := ed.Floating.Net(nil), !slices.Equal(quarantines, ed.Quarantines)
+	forsaken := w.forsaken[ed.Tenant.ID]
+	if len(e.Groups)+len(e.VMs)+len(floating)+len(e.Blocks)+len(forsaken) == 0 && !cut {
+		return
+	}
+	r := w.record(ed.Tenant.ID, "")
+	r.Blocks, r.Forsaken = e.Blocks, forsaken
+	w.recordDiffs(r, e.Groups, e.VMs)
+	for _, d := range floating {
+		if d.After != nil {
+			r.Taken = append(r.Taken, d.After.Addr)
+		} else {
+			r.Released = append(r.Released, d.Before.Addr)
+		}
+	}
+	if cut {
+		r.Cut = &[2][]model.Quarantine{quarantines, ed.Quarantines}
+	}
+}
+
+func (w *write) recordDiffs(r *model.Record, groups []model.Diff[model.Group], vms []model.Diff[model.VM]) {
+	change.RecordDiffs(w.View, w.version, r, groups, vms)
+}

@@ -1,0 +1,81 @@
+package apply
+
+import (
+	"cmp"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// noteDamage follows a host's word on why it cannot make a disk.
+func (w *write) noteDamage(d *model.Disk, why vm.Signs) {
+	if doubtCastBy[why] != "" && d.ReadsSnapshot() {
+		w.markDamaged(w.Snapshots.All.Get(d.Snapshot), why)
+	}
+}
+
+const (
+	MaybeDamaged = "another snapshot of its VM, with which it may share data, has been found damaged, and only a restore can tell whether this one is whole"
+	MaybeUnread  = "another snapshot of its VM, with which it may share data, could not be read, and only a restore can tell whether this one is whole"
+)
+
+// doubtCastBy has what hosts can find wrong with a snapshot, and what each means for the rest of its series.
+var doubtCastBy = map[vm.Signs]string{vm.SnapshotDamaged: MaybeDamaged, vm.SnapshotUnread: MaybeUnread}
+
+// markDamaged also ends the series, and puts the rest of it in doubt, since any of those may share what is damaged.
+// Damage that is known already casts no new doubt on a snapshot that has been restored since.
+func (w *write) markDamaged(damaged *model.DiskSnapshot, finding vm.Signs) {
+	known := damaged.Signs.Has(finding | vm.SnapshotDamaged)
+	for _, s := range w.Snapshots.SeriesOf(damaged) {
+		suspect := *s
+		suspect.Suspect = true
+		switch {
+		case s.State != model.SnapshotReady || known:
+		case s.ID != damaged.ID:
+			suspect.Problem = cmp.Or(s.Problem, doubtCastBy[finding])
+		default:
+			suspect.Problem, suspect.Signs, suspect.Damaged = finding.String(), finding, w.version
+		}
+		w.putSnapshot(&suspect)
+	}
+}
+
+// failSweep names the snapshot that is in the way, if one is, since its owner must delete that.
+func (w *write) failSweep(was *model.DiskSnapshot, status vm.SnapshotStatus) {
+	now := *was
+	problem, damaged := w.ExplainSweep(was, status)
+	now.Problem, now.Signs = problem, 0
+	w.StoreSnapshot(model.Diff[model.DiskSnapshot]{Before: was, After: &now})
+	w.touch(was.Tenant)
+	if damaged != nil {
+		w.markDamaged(damaged, vm.SnapshotDamaged)
+	}
+}
+
+const MaybeLost = "the operator has since accepted a repository that may lack it, and only a restore can tell"
+
+// doubtSnapshots is for a repository that is accepted as it is. No owner may go on counting on a snapshot that is gone.
+func (w *write) doubtSnapshots() {
+	var doubted []*model.DiskSnapshot
+	for _, s := range w.Snapshots.Listed.All() {
+		if s.State == model.SnapshotReady {
+			doubted = append(doubted, new(*s))
+		}
+	}
+	for i, s := range doubted {
+		s.Suspect, s.Problem = true, cmp.Or(s.Problem, MaybeLost)
+		w.putSnapshot(s)
+		if i == 0 || doubted[i-1].Tenant != s.Tenant {
+			w.record(s.Tenant, "accept a snapshot repository that may lack the tenant's snapshots")
+		}
+	}
+}
+
+// noteSound follows a disk's having been made. The repository may have been mended since its snapshot was found damaged.
+func (w *write) noteSound(d *model.Disk) {
+	if s := w.Snapshots.All.Get(d.Snapshot); s != nil && s.State == model.SnapshotReady && s.Problem != "" {
+		sound := *s
+		sound.Problem, sound.Signs, sound.Damaged = "", 0, 0
+		w.putSnapshot(&sound)
+	}
+}

@@ -1,0 +1,147 @@
+package change
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// References and quotas are checked once, on the result of all the edits, so
+// that one change can delete two groups that refer to each other, or swap a
+// rule in a group that is full.
+
+type deletedGroup struct {
+	id   id.Group
+	name string
+}
+
+func (ed *Editor) checkDeletedGroups() *model.Error {
+	if len(ed.deleted) == 0 {
+		return nil
+	}
+	// What the touched objects hold now stands in for their entries in the indexes.
+	gained := ed.memberChanges()
+	referrers := map[id.Group][]string{}
+	for _, diff := range ed.Groups.Diffs {
+		for _, r := range diff.After.RulesOrNone() {
+			referrers[r.Peer] = append(referrers[r.Peer], diff.After.Name)
+		}
+	}
+	for _, g := range ed.deleted {
+		names := referrers[g.id]
+		if use := ed.base.GroupUses.Get(g.id); use != nil {
+			for from := range use.Referrers.All() {
+				if _, touched := ed.Groups.find(from); !touched {
+					names = append(names, ed.base.FindGroup(from).Name)
+				}
+			}
+		}
+		var uses []string
+		if names = model.SortedSet(names); len(names) > 0 {
+			uses = append(uses, "is the peer of rules in "+model.ListNames(names, len(names)))
+		}
+		if members := ed.base.MemberCount(g.id) + gained[g.id]; members > 0 {
+			uses = append(uses, "has the members "+model.ListNames(ed.someMembers(g.id), members))
+		}
+		if len(uses) > 0 {
+			return model.Refuse(model.CodeInUse, "group", "group %s %s; remove those first, or in the same change", g.name, strings.Join(uses, ", and "))
+		}
+	}
+	return nil
+}
+
+// memberChanges returns how many members each group gains.
+func (ed *Editor) memberChanges() map[id.Group]int {
+	if len(ed.VMs.Diffs) == 0 {
+		return nil
+	}
+	gained := map[id.Group]int{}
+	for _, diff := range ed.VMs.Diffs {
+		model.WalkChanges(diff.Before.GroupsOrNone(), diff.After.GroupsOrNone(), cmp.Compare, func(g id.Group, by int) { gained[g] += by })
+	}
+	return gained
+}
+
+func (ed *Editor) someMembers(g id.Group) []string {
+	var names []string
+	for _, diff := range ed.VMs.Diffs {
+		if slices.Contains(diff.After.GroupsOrNone(), g) {
+			names = append(names, diff.After.Name)
+		}
+	}
+	if use := ed.base.GroupUses.Get(g); use != nil {
+		for v := range use.Members.All() {
+			if _, touched := ed.VMs.find(v); !touched {
+				names = append(names, ed.base.FindVM(v).Name)
+			}
+			if len(names) >= model.NamesListed {
+				break
+			}
+		}
+	}
+	return names
+}
+
+// checkQuotas refuses only growth, so a tenant above a lowered quota can still revoke.
+func (ed *Editor) checkQuotas() *model.Error {
+	quotas, was := ed.Tenant.Quotas, ed.Tenant.Usage
+	now := was
+	var refusal *model.Error
+	check := func(was, now, quota int, kind, name, unit string) {
+		if refusal == nil && now > was && now > quota {
+			refusal = model.Refuse(model.CodeQuota, "", "%s %s would have %d %s, and the quota is %d; remove some, or ask the operator for more",
+				kind, name, now, unit, quota)
+		}
+	}
+	for _, diff := range ed.Groups.Diffs {
+		before, after := diff.Before.RulesOrNone(), diff.After.RulesOrNone()
+		now.Groups += model.CountTrue(diff.After != nil) - model.CountTrue(diff.Before != nil)
+		now.Rules += len(after) - len(before)
+		if g := diff.After; g != nil {
+			check(ingressRules(before), ingressRules(after), quotas.RulesPerGroup, "group", g.Name, "ingress rules")
+			check(len(before)-ingressRules(before), len(after)-ingressRules(after), quotas.RulesPerGroup, "group", g.Name, "egress rules")
+		}
+	}
+	for _, diff := range ed.VMs.Diffs {
+		now.DiskMiB += cmp.Or(diff.After, &store.NoVM).AllDisksMiB() - cmp.Or(diff.Before, &store.NoVM).AllDisksMiB()
+		if v := diff.Before; v != nil {
+			now.VMs, now.Size, now.TextBytes = now.VMs-1, now.Minus(v.Taken()), now.TextBytes-v.TextBytes()
+		}
+		if v := diff.After; v != nil {
+			now.VMs, now.Size, now.TextBytes = now.VMs+1, now.Plus(v.Taken()), now.TextBytes+v.TextBytes()
+			check(len(diff.Before.GroupsOrNone()), len(v.Groups), quotas.GroupsPerVM, "VM", v.Name, "groups")
+		}
+	}
+	gained := ed.memberChanges()
+	maps.DeleteFunc(gained, func(g id.Group, by int) bool { return by <= 0 || ed.base.MemberCount(g)+by <= quotas.MembersPerGroup })
+	if len(gained) > 0 {
+		g := ed.Groups.get(slices.Min(slices.Collect(maps.Keys(gained))), ed.base.FindGroup)
+		check(0, ed.base.MemberCount(g.ID)+gained[g.ID], quotas.MembersPerGroup, "group", g.Name, "members")
+	}
+	check(was.VMs, now.VMs, quotas.VMs, "tenant", ed.Tenant.Name, "VMs")
+	check(was.CPUs, now.CPUs, quotas.CPUs, "tenant", ed.Tenant.Name, "CPUs")
+	check(was.MemoryMiB, now.MemoryMiB, quotas.MemoryMiB, "tenant", ed.Tenant.Name, "MiB of memory")
+	check(was.DiskMiB, now.DiskMiB, quotas.DiskLimit(), "tenant", ed.Tenant.Name, "MiB of disks")
+	check(was.Groups, now.Groups, quotas.Groups, "tenant", ed.Tenant.Name, "groups")
+	check(was.Rules, now.Rules, quotas.Rules, "tenant", ed.Tenant.Name, "rules")
+	if len(ed.outcome.Blocks) > 0 {
+		for _, c := range ed.outcome.Blocks {
+			now.CountBlock(c)
+		}
+		check(was.Blocks, now.Blocks, quotas.BlockLimit(), "tenant", ed.Tenant.Name, "blocks")
+		check(was.OperatorBlocks, now.OperatorBlocks, model.MaxBlocks, "tenant", ed.Tenant.Name, "blocks of the operator's")
+	}
+	check(was.TextMiB(), now.TextMiB(), quotas.TextLimit(), "tenant", ed.Tenant.Name, "MiB of labels, SSH keys and user data")
+	return refusal
+}
+
+func ingressRules(sorted []policy.Rule) int {
+	n, _ := slices.BinarySearchFunc(sorted, policy.Rule{Direction: policy.Egress}, policy.Rule.Compare)
+	return n
+}

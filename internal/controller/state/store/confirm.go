@@ -1,0 +1,93 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// A change can ask for something that an earlier one has done, such as removing
+// a member twice, or keeping a rule in a list. Hosts have nothing to learn from it, yet what it asks for is not
+// in force until that earlier change is. Such a follower is therefore confirmed
+// only once all of its tenant's earlier changes are.
+
+// Enforced reports whether all that a write asked of the tenant is in force on every host. It is the one answer that clients get.
+// During a hold nothing is, since hosts enforce what the state knows nothing of. What came before a restore is in force again with it.
+func (s *View) Enforced(t id.Tenant, v id.Version) bool {
+	restored := s.StoredLedger.RestoredAt()
+	return !s.StoredLedger.Held() && s.RolledOut(t, v) && (v > restored || s.RolledOut(t, restored))
+}
+
+// Settled reports whether all of a tenant's writes are Enforced.
+func (s *View) Settled(t id.Tenant) bool {
+	return !s.StoredLedger.Held() && s.StoredLedger.Oldest(t) == id.Forever
+}
+
+// EnforcedUpTo returns the newest version up to which all of a tenant's writes are Enforced.
+func (s *View) EnforcedUpTo(t id.Tenant) id.Version {
+	if oldest := s.StoredLedger.Oldest(t); !s.StoredLedger.Held() && oldest > s.StoredLedger.RestoredAt() {
+		return min(oldest-1, s.StoredLedger.Version())
+	}
+	return 0
+}
+
+// RollingOut lists the tenants in which a version is not yet confirmed.
+func (s *View) RollingOut(v id.Version) (tenants []id.Tenant) {
+	for t := range s.StoredLedger.Rolling() {
+		if !s.Enforced(t, v) {
+			tenants = append(tenants, t)
+		}
+	}
+	return model.SortedSet(tenants)
+}
+
+// CutOff reports whether it is confirmed that no packet passes to or from a VM that is in quarantine, or with nil any of a tenant that is.
+func (s *View) CutOff(t id.Tenant, v *model.VM) bool {
+	if held := s.StoredLedger.Held(); held || s.Settled(t) {
+		return !held
+	}
+	table := s.StoredLedger.Table(t)
+	for range table.Groups() {
+		return v != nil && len(v.Quarantines) > 0 &&
+			(v.Version <= table.Floor() || !slices.ContainsFunc(table.Spans(v.Addr), func(s policy.VMSpan) bool { return len(s.Groups) > 0 }))
+	}
+	return true
+}
+
+// RolledOut is Enforced but for holds and restores.
+func (s *View) RolledOut(t id.Tenant, v id.Version) bool {
+	_, follows := slices.BinarySearch(s.Followers.Get(t), v)
+	return !follows && s.StoredLedger.Enforced(t, v)
+}
+
+// Opening reports whether the facts of one of the tenant's records, last changed at a version, may include a grant that the
+// floor has passed and that some host still keeps shut. The tenant's window no longer shows those.
+func (s *View) Opening(t id.Tenant, changed id.Version) bool {
+	oldest := s.StoredLedger.Oldest(t)
+	return oldest <= s.StoredLedger.Floor(t) && max(changed, s.StoredTenants.Get(t).Lifted) >= oldest
+}
+
+func (s *View) FollowersFull(t id.Tenant) bool {
+	return len(s.Followers.Get(t)) >= rollout.WindowCap
+}
+
+// InRules reports whether a group has a rule, or is the peer of one.
+func (s *View) InRules(g id.Group) bool {
+	use := s.GroupUses.Get(g)
+	return len(s.FindGroup(g).RulesOrNone()) > 0 || use != nil && use.Referrers.Len() > 0
+}
+
+func (s *View) IsEnforced(t id.Tenant, a model.Awaited) bool {
+	waits := func(t id.Tenant) bool { return !s.Enforced(t, a.Version) }
+	return (t == id.Fleet || !waits(t)) && !slices.ContainsFunc(a.Tenants, waits)
+}
+
+// Awaits reports whether a record that Waits has yet to be confirmed.
+func (s *View) Awaits(t id.Tenant, v id.Version) bool {
+	_, found := slices.BinarySearchFunc(s.Awaited.Get(t), v, func(a model.Awaited, v id.Version) int { return cmp.Compare(a.Version, v) })
+	return found
+}

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/names"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// cleanZones returns the zones as a Delegation has them.
+func cleanZones(given []string) (zones []string, _ *model.Error) {
+	const field = "dns_zones"
+	if len(given) > model.MaxDelegatedZones {
+		return nil, model.Refuse(model.CodeQuota, field, "at most %d zones can be delegated", model.MaxDelegatedZones)
+	}
+	for _, text := range given {
+		zone, err := names.ParseZone(text)
+		if err != nil {
+			return nil, model.Refuse(model.CodeInvalid, field, "%v", err)
+		}
+		zones = append(zones, zone)
+	}
+	return model.SortedSet(zones), nil
+}
+
+// DelegationOf looks at every VM's name.
+func (s *View) DelegationOf(given []string) (d policy.Delegation, err *model.Error) {
+	if d.Zones, err = cleanZones(given); err != nil || d.Zones == nil {
+		return d, err
+	}
+	for v := range s.StoredVMs.Values() {
+		if text := strings.ToLower(v.Name); d.ZoneOf(text) != "" {
+			d.Kept = append(d.Kept, policy.KeptName{Tenant: v.Tenant, Text: text})
+		}
+	}
+	slices.SortFunc(d.Kept, func(a, b policy.KeptName) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Text, b.Text))
+	})
+	if len(d.Kept) <= model.MaxKeptNames {
+		return d, nil
+	}
+	var some []string
+	for _, kept := range d.Kept[:model.NamesListed] {
+		some = append(some, s.StoredTenants.Get(kept.Tenant).Name+"/"+kept.Text)
+	}
+	return d, model.Refuse(model.CodeInUse, "dns_zones", "at most %d VMs can keep names in the operator's zones, so delegate narrower zones, or have some of these renamed: %s",
+		model.MaxKeptNames, model.ListNames(some, len(d.Kept)))
+}
+
+// ZonesUnnamed reports whether the operator has yet to say which of its zones such a cluster's guests were using.
+func (s *View) ZonesUnnamed() bool { return s.Network.ZonesUnnamed }

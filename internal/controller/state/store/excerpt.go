@@ -1,0 +1,38 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// With returns a state for reading that holds only the excerpt and the pools and networks of its time. It shares the present ledger.
+func (s *View) With(e *model.Excerpt) *View {
+	past := New()
+	past.StoredLedger = s.StoredLedger
+	past.Addresses.Pools = s.Addresses.poolsAt(e.Version)
+	past.Network = s.Network.At(e.Version)
+	past.StoreTenant(e.Tenant)
+	for _, g := range e.Groups {
+		slices.SortFunc(g.Rules, policy.Rule.Compare)
+		for _, end := range e.Ends[g.ID] {
+			g.SetDeadline(end.Rule, model.HeldByOwn, model.Deadline{Expires: end.Expires})
+		}
+		past.StoredGroups.Set(past.Gen, g.ID, g)
+	}
+	for _, b := range e.Blocks {
+		past.StoreBlock(model.BlockChange{After: b})
+	}
+	for _, v := range e.VMs {
+		past.StoredVMs.Set(past.Gen, v.ID, v)
+		past.Holders.Set(past.Gen, v.Addr, v.ID)
+		if v.Floating != 0 {
+			past.Holders.Set(past.Gen, v.Floating, v.ID)
+		}
+	}
+	for _, a := range e.Floating {
+		past.StoreFloating(&model.Floating{Addr: a, Tenant: e.Tenant.ID})
+	}
+	return past.View
+}

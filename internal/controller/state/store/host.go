@@ -1,0 +1,155 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+type HostEntry struct {
+	cow.Editable
+	model.Host
+	Residents cow.Sorted[id.VM, struct{}]
+	Disks     cow.Sorted[id.Disk, *model.Disk]
+	Bases     cow.Map[model.BaseFile, int] // how many of them lie on each
+}
+
+// StoreHost takes a host that is being loaded, or one that has yet to join and so is not open.
+func (s *Txn) StoreHost(record model.Host) {
+	h := &HostEntry{Host: record}
+	cow.Add(&s.StoredHosts, s.Gen, h.ID, h)
+	s.HostNames.Set(s.Gen, fold.Text(h.Name), h.ID)
+	s.CountInZone(h.Zone, +1)
+	s.SetSlowness(h, h.Slow)
+}
+
+// EditHost returns a host for writing, or nil. What hosts.Get returns may be in a frozen copy too.
+func (s *Txn) EditHost(target id.Host) *HostEntry { return cow.Edit(&s.StoredHosts, s.Gen, target) }
+
+// UpdateHost keeps the place among the open hosts of a host from EditHost in step with an edit.
+func (s *Txn) UpdateHost(h *HostEntry, edit func()) {
+	if s.Loading { // Load places each host once, at its end
+		edit()
+		return
+	}
+	was, wasOpen := SlotOf(&h.Host), h.Open()
+	edit()
+	now := SlotOf(&h.Host)
+	if now == was && h.Open() == wasOpen {
+		return
+	}
+	if wasOpen {
+		s.OpenHosts.Remove(s.Gen, was)
+	}
+	s.ListIfOpen(h)
+}
+
+func (s *Txn) ListIfOpen(h *HostEntry) {
+	if h.Open() {
+		s.OpenHosts.Add(s.Gen, SlotOf(&h.Host))
+	}
+}
+
+// Host returns a host by id.
+func (s *View) Host(target id.Host) (model.Host, bool) {
+	if h := s.StoredHosts.Get(target); h != nil {
+		return h.Host, true
+	}
+	return model.Host{}, false
+}
+
+// HostNamed returns a host by name.
+func (s *View) HostNamed(name string) (model.Host, bool) {
+	h := s.HostNames.Get(fold.Text(name))
+	return s.Host(h)
+}
+
+// Hosts lists the hosts.
+func (s *View) Hosts(cursor string, limit int) model.Page[model.Host] {
+	return page(&s.HostNames, cursor, limit, fold.Text, func(_ string, h id.Host) (model.Host, bool) { return s.Host(h) })
+}
+
+// Admits reports whether the host is enrolled with that key, and neither revoked nor suspended.
+func (s *View) Admits(target id.Host, key [32]byte) bool {
+	h := s.StoredHosts.Get(target)
+	return h != nil && !h.Revoked && !h.Suspended && h.Key == key
+}
+
+func (s *View) VMsOn(h *HostEntry) []*model.VM {
+	vms := make([]*model.VM, 0, h.VMs)
+	cow.GetEach(&s.StoredVMs, h.Residents.Keys(), func(key *id.VM) id.VM { return *key }, func(_ *id.VM, v *model.VM) { vms = append(vms, v) })
+	return vms
+}
+
+// OpenMaintenances returns those of the host's Maintenances that are not yet done.
+func (s *View) OpenMaintenances(h *HostEntry) []id.Version {
+	return slices.DeleteFunc(slices.Clone(h.Maintenances), func(v id.Version) bool { return !s.IsOpen(id.Fleet, v) && len(s.RollingOut(v)) == 0 })
+}
+
+// StrayGuestOn returns the failure of a drain whose host may run a guest that no VM has. Its disk may be the newest that there is.
+// A silent host fails only its maintenance, since a plain drain is how its VMs are recovered.
+func (s *View) StrayGuestOn(h *HostEntry, maintenance bool) *model.Failure {
+	if s.OwesCensus(h) {
+		return &model.Failure{Why: fmt.Sprintf("host %s has yet to say whether it runs a guest that the restored backup lacks; drain it again once it has rejoined with its store, or is declared off", h.Name)}
+	}
+	for _, d := range h.Disks.Values() {
+		switch {
+		case d.State != vm.DiskKept || s.StoredLedger.Host(h.ID).Off:
+		case d.MayBeOccupied && maintenance:
+			return &model.Failure{VM: d.VM, Why: fmt.Sprintf("host %s has yet to say whether a guest still runs on the kept disk %s; ask again once its agent is back, or it is declared off", h.Name, d.ID)}
+		case d.Signs.Has(vm.Occupied):
+			return &model.Failure{VM: d.VM, Why: fmt.Sprintf("host %s still runs a guest on the kept disk %s; drain it again once that has shut down, or after `palisade disk cut-power %[2]s`", h.Name, d.ID)}
+		}
+	}
+	return nil
+}
+
+// SlowHosts lists them, the slowest first.
+func (s *View) SlowHosts() (slow []rollout.SlowHost) {
+	for host := range s.StoredSlowHosts.Keys() {
+		slow = append(slow, rollout.SlowHost{Host: host, Delay: s.StoredHosts.Get(host).Slow.Delay})
+	}
+	slices.SortFunc(slow, rollout.SlowestFirst)
+	return slow
+}
+
+// SlowHostsChange reports whether the command is worth logging: it has other hosts, or a delay that differs by half.
+func (s *View) SlowHostsChange(c *model.SlowHosts) bool {
+	return len(c.Hosts) != s.StoredSlowHosts.Len() || slices.ContainsFunc(c.Hosts, func(found rollout.SlowHost) bool {
+		h := s.StoredHosts.Get(found.Host)
+		return h != nil && 2*max(h.Slow.Delay, found.Delay) > 3*min(h.Slow.Delay, found.Delay)
+	})
+}
+
+func (s *Txn) SetSlowness(h *HostEntry, slow model.Slowness) {
+	s.UpdateHost(h, func() { h.Slow = slow })
+	if slow.Delay != 0 {
+		s.StoredSlowHosts.Set(s.Gen, h.ID, struct{}{})
+	} else {
+		s.StoredSlowHosts.Delete(s.Gen, h.ID)
+	}
+}
+
+func (s *View) NoteChangesStore(h *HostEntry, n *model.HostNote) bool {
+	return n.Kind != 0 && n.Kind != h.Kind || h.Store.Heard(n.Store) != h.Store
+}
+
+// CheckStoreIsFree refuses to enrol a folder under a second name, which would take its disks from their VMs.
+func (s *View) CheckStoreIsFree(store id.Store, name string) *model.Error {
+	if store == 0 {
+		return nil
+	}
+	for _, target := range s.HostNames.All() {
+		if h := s.StoredHosts.Get(target); h.Store.ID == store && h.Disks.Len() > 0 && !strings.EqualFold(h.Name, name) {
+			return model.Refuse(model.CodeConflict, "name", "this folder's qemu/ holds the disks of host %s: revoke that host and enrol under its name, or move qemu/ away", h.Name)
+		}
+	}
+	return nil
+}

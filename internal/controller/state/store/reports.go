@@ -1,0 +1,91 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// IsOvertaken reports whether a host has said something later, or has lost the session in which it said this.
+func (s *View) IsOvertaken(from id.Host, sent, last model.Sent) bool {
+	if sent.Session == 0 {
+		return false
+	}
+	live := s.StoredLedger.Host(from).Live()
+	return live == nil || live.ID != sent.Session || last.Session == sent.Session && sent.At < last.At
+}
+
+// ReportChanges reports whether applying the report would change anything. A host
+// speaks only for its own VMs, and only of the disk and the boot that it was last told of.
+func (s *View) ReportChanges(r model.VMReport) bool {
+	status := r.Status
+	v := s.FindVM(status.ID)
+	switch {
+	case v == nil || v.Host != r.Host || v.Boot != status.Boot || !status.Instance.Fits(v.Instance()) || s.IsOvertaken(r.Host, r.Sent, v.Heard):
+		return false
+	case status.Signs.Has(vm.AwaitsCensus):
+		return !v.LastOff
+	case status.Signs.Has(vm.Isolated):
+		return v.Reported == 0 && v.Signs != vm.Isolated
+	case s.OffByCrash(v): // nothing more can become of this boot
+		return false
+	case status.Phase != vm.Ignored && status.Phase != vm.Paused && (status.Phase < vm.Running || status.Phase > vm.Crashed):
+		return false
+	}
+	// A VM that has come back to the logged status is logged again, or a report of what it did meanwhile could yet pass for news.
+	cameBack := status.Since != 0 && r.Sent.Session != 0 && (v.Heard.Session != r.Sent.Session || v.Heard.At < status.Since)
+	return cameBack || v.Reported != status.Phase || v.Reason != model.Shorten(status.Reason, model.MaxReasonLength) || v.Signs != status.Signs
+}
+
+// NoteChanges reports whether applying the note would change anything.
+func (s *View) NoteChanges(n *model.HostNote) bool {
+	h := s.StoredHosts.Get(n.Host)
+	return h != nil && !s.IsOvertaken(h.ID, n.Sent, h.Heard) &&
+		(h.ReaddressedBy(n) || !slices.Equal(h.Faults, n.KeptFaults()) || h.Release != model.Shorten(n.Release, model.MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.NoteChangesStore(h, n))
+}
+
+// troubles indexes what hosts have reported to be wrong with VMs.
+type troubles struct {
+	// down has the VMs whose status is crashed or failed.
+	down                 cow.Sorted[id.VM, struct{}]
+	crashed, atFlowLimit int
+}
+
+func (s *Txn) IndexTroubles(was, now *model.VM) {
+	t := &s.troubles
+	t.atFlowLimit += model.CountTrue(now.Signs.Has(vm.AtFlowLimit)) - model.CountTrue(was.Signs.Has(vm.AtFlowLimit))
+	t.crashed += model.CountTrue(now.Reported == vm.Crashed) - model.CountTrue(was.Reported == vm.Crashed)
+	if was.IsDown() != now.IsDown() {
+		include(s.Gen, &t.down, max(was.ID, now.ID), now.IsDown())
+	}
+}
+
+// FailedVMs lists the crashed and the failed VMs of all tenants, by id.
+func (s *View) FailedVMs(cursor string, limit int) model.Page[*model.VM] {
+	return s.pageOfVMs(&s.troubles.down, cursor, limit)
+}
+
+// Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
+func (s *View) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
+	h := s.StoredHosts.Get(target)
+	if h == nil {
+		return nil, 0
+	}
+	specs = slices.Grow(specs, h.VMs)
+	for _, v := range s.VMsOn(h) {
+		spec := vm.Spec{
+			ID: v.ID, Tenant: v.Tenant, Placed: v.Placed, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
+			Stopped: v.Stopped || v.Halted(), Boot: v.Boot, Force: v.Force || v.Halted() && v.Transfer.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
+			Serial: v.Instance().Serial, Restored: v.Restored, Disk: v.Disk, DiskMiB: uint32(v.DiskMiB), Rescue: s.rescueForHost(v.Rescue), Limits: s.LimitsOf(v),
+			MakesDisk: v.MakesDisk && !v.Halted(),
+		}
+		if image := s.Image(v.Image); image != nil {
+			spec.Image = image.ForHosts()
+		}
+		specs = append(specs, spec)
+	}
+	return specs, h.Reassigned
+}

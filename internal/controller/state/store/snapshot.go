@@ -1,0 +1,169 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// diskSnapshots holds them all. One that is being deleted may outlive its tenant.
+type diskSnapshots struct {
+	All    cow.Sorted[id.Snapshot, *model.DiskSnapshot]
+	Chores chores
+
+	// The rest is indexes.
+	Listed  cow.Sorted[string, *model.DiskSnapshot] // by listKey
+	byVM    cow.Set[snapshotKey]
+	byHost  cow.Set[snapshotKey] // of those with work to be done
+	damaged cow.Set[snapshotKey] // of those that are ready, by Damaged
+	// children counts those that are being taken, by their Parent.
+	children cow.Map[id.Snapshot, int]
+	inState  [model.SnapshotDeleting + 1]int
+	Stored   int // how many have been ready
+}
+
+// listKey orders a tenant's snapshots by name. Only those that are being deleted share theirs.
+func listKey(t id.Tenant, name string, s id.Snapshot) string {
+	return t.String() + fold.Text(name) + " " + s.String()
+}
+
+// snapshotKey orders the snapshots of one VM, or of one host, by age.
+type snapshotKey struct {
+	of       uint64
+	version  id.Version
+	snapshot id.Snapshot
+}
+
+func (a snapshotKey) Before(b snapshotKey) bool {
+	return cmp.Or(cmp.Compare(a.of, b.of), cmp.Compare(a.version, b.version)) < 0
+}
+
+func (d *diskSnapshots) under(index *cow.Set[snapshotKey], of uint64) (found []*model.DiskSnapshot) {
+	for key := range index.From(snapshotKey{of: of}) {
+		if key.of != of {
+			break
+		}
+		found = append(found, d.All.Get(key.snapshot))
+	}
+	return found
+}
+
+func (d *diskSnapshots) OfVM(v id.VM) []*model.DiskSnapshot { return d.under(&d.byVM, uint64(v)) }
+
+func (d *diskSnapshots) At(h id.Host) []*model.DiskSnapshot { return d.under(&d.byHost, uint64(h)) }
+
+// WorkerAfter returns the next host, by id, that has work on a snapshot, or zero.
+func (d *diskSnapshots) WorkerAfter(h id.Host) id.Host {
+	for key := range d.byHost.From(snapshotKey{of: uint64(h) + 1}) {
+		return id.Host(key.of)
+	}
+	return 0
+}
+
+// SeriesOf includes the snapshot itself.
+func (d *diskSnapshots) SeriesOf(s *model.DiskSnapshot) []*model.DiskSnapshot {
+	return d.inSeries(s.VM, s.Series)
+}
+
+func (d *diskSnapshots) inSeries(v id.VM, first id.Snapshot) []*model.DiskSnapshot {
+	return slices.DeleteFunc(d.OfVM(v), func(other *model.DiskSnapshot) bool { return other.Series != first })
+}
+
+// StoreSnapshot is the only writer of the snapshots and their indexes.
+func (s *Txn) StoreSnapshot(diff model.Diff[model.DiskSnapshot]) {
+	d := &s.Snapshots
+	if was := diff.Before; was != nil {
+		d.All.Delete(s.Gen, was.ID)
+		d.Listed.Delete(s.Gen, listKey(was.Tenant, was.Name, was.ID))
+		d.byVM.Delete(s.Gen, snapshotKey{uint64(was.VM), was.Version, was.ID})
+		d.byHost.Delete(s.Gen, snapshotKey{uint64(was.Host), was.Version, was.ID})
+		d.damaged.Delete(s.Gen, snapshotKey{uint64(was.Damaged), was.Version, was.ID})
+		s.countSnapshot(was, -1)
+	}
+	if now := diff.After; now != nil {
+		d.All.Set(s.Gen, now.ID, now)
+		d.Listed.Set(s.Gen, listKey(now.Tenant, now.Name, now.ID), now)
+		d.byVM.Add(s.Gen, snapshotKey{uint64(now.VM), now.Version, now.ID})
+		if now.Host != 0 || now.State == model.SnapshotDeleting {
+			d.byHost.Add(s.Gen, snapshotKey{uint64(now.Host), now.Version, now.ID})
+		}
+		if now.Damaged != 0 && now.State == model.SnapshotReady {
+			d.damaged.Add(s.Gen, snapshotKey{uint64(now.Damaged), now.Version, now.ID})
+		}
+		s.countSnapshot(now, +1)
+	}
+}
+
+func (s *Txn) countSnapshot(of *model.DiskSnapshot, by int) {
+	s.Snapshots.inState[of.State] += by
+	s.Snapshots.Stored += by * model.CountTrue(of.Stored != vm.Stored{})
+	if of.State == model.SnapshotCreating && of.Parent != 0 {
+		cow.Count(&s.Snapshots.children, s.Gen, of.Parent, by)
+	}
+	if t := s.EditTenant(of.Tenant); t != nil {
+		t.Usage.Snapshots += by
+		t.Usage.SnapshotMiB += by * of.ChargedMiB()
+	}
+}
+
+// SnapshotCount is how many snapshots of all tenants are in a state.
+func (s *View) SnapshotCount(in model.SnapshotState) int { return s.Snapshots.inState[in] }
+
+// DiskSnapshots lists a tenant's by name, or those of them that keep accepts. It looks at no more than limit, so keep may leave a page short.
+func (s *View) DiskSnapshots(owner id.Tenant, cursor string, limit int, keep func(*model.DiskSnapshot) bool) (p model.Page[*model.DiskSnapshot]) {
+	for key, found := range s.Snapshots.Listed.From(owner.String() + cursor + "\x00") {
+		if found.Tenant != owner {
+			break
+		}
+		if limit == 0 {
+			p.Next = cursor
+			break
+		}
+		limit, cursor = limit-1, strings.TrimPrefix(key, owner.String())
+		if keep == nil || keep(found) {
+			p.Items = append(p.Items, found)
+		}
+	}
+	return p
+}
+
+// DiskSnapshot returns one of a tenant's, or nil. A name stands for one that is being deleted only if no other has it.
+func (s *View) DiskSnapshot(owner id.Tenant, ref model.SnapshotRef) (match *model.DiskSnapshot) {
+	if found := s.Snapshots.All.Get(ref.ID); found != nil && found.Tenant == owner {
+		return found
+	}
+	for _, found := range s.Snapshots.Listed.From(listKey(owner, ref.Name, 0)) {
+		if found.Tenant != owner || fold.Text(found.Name) != fold.Text(ref.Name) {
+			break
+		}
+		if match == nil || found.State != model.SnapshotDeleting {
+			match = found
+		}
+	}
+	return match
+}
+
+// Capturing returns the snapshot that is being taken of a VM, or nil. That is always its newest.
+func (s *View) Capturing(v id.VM) *model.DiskSnapshot {
+	if s.Snapshots.inState[model.SnapshotCreating] == 0 {
+		return nil
+	}
+	if all := s.Snapshots.OfVM(v); len(all) > 0 && all[len(all)-1].State == model.SnapshotCreating {
+		return all[len(all)-1]
+	}
+	return nil
+}
+
+// CheckNotCapturing refuses what would change a VM's disk under its snapshot.
+func (s *View) CheckNotCapturing(v *model.VM) *model.Error {
+	if taken := s.Capturing(v.ID); taken != nil {
+		return model.Refuse(model.CodeConflict, "vm", "snapshot %s of VM %s is being taken; try again once that has ended, or delete it", taken.Name, v.Name)
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package store
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+type chores struct {
+	All cow.Sorted[string, *model.Chore] // by the folder of the series
+
+	// The rest is indexes.
+	resting cow.Set[choreTurn]
+	InHand  cow.Sorted[id.Host, *model.Chore]
+}
+
+type choreTurn struct {
+	due    model.Time
+	folder string
+}
+
+func (a choreTurn) Before(b choreTurn) bool {
+	return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.folder, b.folder)) < 0
+}
+
+// StoreChore is the only writer of the chores and their indexes.
+func (s *Txn) StoreChore(diff model.Diff[model.Chore]) {
+	c, folder := &s.Snapshots.Chores, diff.Either().Series.Folder()
+	if was := diff.Before; was != nil {
+		c.All.Delete(s.Gen, folder)
+		c.resting.Delete(s.Gen, choreTurn{was.Due, folder})
+		c.InHand.Delete(s.Gen, was.Host)
+	}
+	switch now := diff.After; {
+	case now == nil:
+		return
+	case now.Host == 0:
+		c.resting.Add(s.Gen, choreTurn{now.Due, folder})
+	default:
+		c.InHand.Set(s.Gen, now.Host, now)
+	}
+	c.All.Set(s.Gen, folder, diff.After)
+}
+
+// ChoreFor returns the chore of a snapshot's series, if it has one, and a copy to change.
+func (s *View) ChoreFor(of *model.DiskSnapshot) model.Diff[model.Chore] {
+	series := of.Ref().Series
+	was := s.Snapshots.Chores.All.Get(series.Folder())
+	return model.Diff[model.Chore]{Before: was, After: new(*cmp.Or(was, &model.Chore{Series: series, VM: of.VM, Epoch: of.Epoch}))}
+}
+
+// EncryptOldSnapshots is for those of releases before 0.6.0. One that is being taken may yet be kept, so its chore does not sweep it.
+func (s *Txn) EncryptOldSnapshots() {
+	for _, old := range s.Snapshots.All.All() {
+		diff := s.ChoreFor(old)
+		diff.After.Plain = max(diff.After.Plain, old.Version)
+		if old.State != model.SnapshotCreating {
+			diff.After.Writer = max(diff.After.Writer, old.Version)
+		}
+		s.StoreChore(diff)
+	}
+}
+
+// ChoresDue reports whether a command to BeginChores would begin any.
+func (s *View) ChoresDue(now model.Time) bool { return len(s.ChoresToBegin(now)) > 0 }
+
+// ChoresToBegin returns copies that have their hosts. It looks only so far past those whose hosts are busy.
+func (s *View) ChoresToBegin(now model.Time) (begun []*model.Chore) {
+	if !s.StoredRepository.Marked {
+		return nil
+	}
+	c, anyHost, taken, looks := &s.Snapshots.Chores, sync.OnceValue(s.AnyHostForSnapshots), map[id.Host]bool{0: true}, 1000
+	for turn := range c.resting.All() {
+		if looks--; looks < 0 || turn.due > now || c.InHand.Len()+len(begun) >= model.MaxChoresInHand {
+			break
+		}
+		chore := *c.All.Get(turn.folder)
+		if chore.Host = s.sweeperOfVM(chore.VM); chore.Host == 0 {
+			chore.Host = anyHost()
+		}
+		if !taken[chore.Host] && c.InHand.Get(chore.Host) == nil {
+			taken[chore.Host], begun = true, append(begun, &chore)
+		}
+	}
+	return begun
+}
+
+// ChoreReported returns the chore whose present round a report is about, or nil.
+func (s *View) ChoreReported(r model.SnapshotReport) *model.Chore {
+	if c := s.Snapshots.Chores.InHand.Get(r.Host); c != nil && c.Job == r.Status.SnapshotJob {
+		return c
+	}
+	return nil
+}
+
+// PlainSeries counts the series that have yet to be encrypted. If the last attempt at one has failed, it returns that too.
+func (s *View) PlainSeries() (count int, failed *model.Chore) {
+	for _, c := range s.Snapshots.Chores.All.All() {
+		if c.Plain == 0 {
+			continue
+		}
+		if count++; c.Problem != "" {
+			failed = c
+		}
+	}
+	return count, failed
+}

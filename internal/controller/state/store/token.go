@@ -1,0 +1,125 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/receipt"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Authenticate returns the token whose secret has the hash, or nil if there is
+// none, or it has expired or is suspended. A join token with no uses left still authenticates,
+// so that its holder can repeat an enrolment whose answer was lost.
+func (s *View) Authenticate(hash [32]byte, now model.Time) *model.Token {
+	if t := s.TokenHashes.Get(hash); t != nil && !t.Expired(now) && !t.Suspended && t.AnswersTo(hash, now) {
+		return t
+	}
+	return nil
+}
+
+// TokenWithHash returns the token whose secret has the hash, whether or not it works.
+func (s *View) TokenWithHash(hash [32]byte) *model.Token { return s.TokenHashes.Get(hash) }
+
+func (s *View) CheckNewSecret(owner id.Tenant, hash [32]byte) *model.Error {
+	switch {
+	case s.TokenHashes.Get(hash) != nil:
+		return model.Refuse(model.CodeConflict, "", "a token with that secret exists")
+	case slices.Contains(s.Retired.Get(owner), MarkOf(hash)):
+		return model.Refuse(model.CodeConflict, "", "a revoked token had that secret; make a new one")
+	}
+	return nil
+}
+
+func (s *View) TokensOwnedBy(t id.Tenant) []*model.Token {
+	tokens := s.tokensOf.Get(t)
+	return tokens.Values()
+}
+
+// AuthenticateLink returns the token that made a sign-in link, or nil if the link or the token no longer works.
+func (s *View) AuthenticateLink(link [32]byte, now model.Time) *model.Token {
+	t := s.TokenHashes.Get(link)
+	if t == nil || t.UnusedLink(link, now) < 0 {
+		return nil
+	}
+	return s.Authenticate(t.Hash, now)
+}
+
+// SecretMark stands for the secret of a token that was revoked with its children kept. No token gets that
+// secret again: a child could then take its maker's place unnoticed, and outlive the revocation of that.
+type SecretMark uint64
+
+func MarkOf(hash [32]byte) SecretMark { return SecretMark(binary.BigEndian.Uint64(hash[:])) }
+
+// descent is an entry of the index of tokens by their makers.
+type descent struct{ maker, made model.TokenID }
+
+func (a descent) Before(b descent) bool {
+	return a.maker < b.maker || a.maker == b.maker && a.made < b.made
+}
+
+// MadeBy lists, by id, the tokens that descend from t directly, and the independent ones that it made.
+func (s *View) MadeBy(t *model.Token) (children, independent []*model.Token) {
+	for d := range s.descents.From(descent{maker: t.ID}) {
+		if d.maker != t.ID {
+			break
+		}
+		if made := s.Token(d.made); made.Independent {
+			independent = append(independent, made)
+		} else {
+			children = append(children, made)
+		}
+	}
+	return children, independent
+}
+
+// WithDescendants appends to some tokens their children, and so on.
+func (s *View) WithDescendants(tokens ...*model.Token) []*model.Token {
+	for i := 0; i < len(tokens); i++ {
+		children, _ := s.MadeBy(tokens[i])
+		tokens = append(tokens, children...)
+	}
+	return tokens
+}
+
+// ExpiredTokens lists, in no order, those whose time is up.
+func (s *View) ExpiredTokens(now model.Time) (ended []model.TokenID) {
+	for t := range s.Expiring.Values() {
+		if t.Expired(now) {
+			ended = append(ended, t.ID)
+		}
+	}
+	return ended
+}
+
+// HasTokenNamed reports whether one of a tenant's tokens has the name or, for id.Fleet, any token at all.
+func (s *View) HasTokenNamed(owner id.Tenant, name string) bool {
+	owned := s.tokensOf.Get(owner)
+	tokens := owned.All()
+	if owner == id.Fleet {
+		tokens = s.StoredTokens.All()
+	}
+	name = fold.Text(name)
+	for _, t := range tokens {
+		if fold.Text(t.Name) == name {
+			return true
+		}
+	}
+	return false
+}
+
+// Outdated returns the refusal of an attempt that may be older than the answer to its key, which is forgotten. Otherwise it returns nil.
+func (s *Txn) Outdated(actor *model.Token, key string, sentAfter *id.Version) *model.Error {
+	if sentAfter == nil || s.Receipts.HoldsAllAfter(actor.Tenant, *sentAfter) || s.Answered(actor, key) {
+		return nil
+	}
+	return model.Refuse(model.CodeOutdated, "", "the attempt is dated before the oldest idempotency key that is remembered; "+
+		"send it again with a newer date, unless an earlier attempt with this date may have been applied")
+}
+
+// Answered reports whether an idempotency key has an answer. A frozen copy answers for the present.
+func (s *View) Answered(actor *model.Token, key string) bool {
+	return s.answered.Has(receipt.ScopedKey(actor, key))
+}
