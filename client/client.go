@@ -37,6 +37,8 @@ type Config struct {
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// HTTPClient, if set, is used in place of TLS and Dial. No redirect is followed.
 	HTTPClient *http.Client
+	// NewTransport, if set, is used in their place too, and is called for each set of connections that the client keeps apart.
+	NewTransport func() http.RoundTripper
 	// AttemptTimeout is how long a silent controller is given before the next is tried, if
 	// none is known to be better. The default, 2.5 s, outlasts its wait for a quorum. One that says it is ready gets up to three times as long.
 	AttemptTimeout time.Duration
@@ -115,7 +117,10 @@ func New(cfg Config) (*Client, error) {
 	return (&Client{cfg: cfg, pool: p}).WithToken(cfg.Token), nil
 }
 
-func newTransport(cfg Config) *http.Transport {
+func newTransport(cfg Config) http.RoundTripper {
+	if cfg.NewTransport != nil {
+		return cfg.NewTransport()
+	}
 	dial := cfg.Dial
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: cfg.AttemptTimeout}).DialContext
