@@ -77,6 +77,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the controllers, a worker and the driver to this `FOLDER`")
 	flags.BoolVar(&f.ProfilePhases, "profile-phases", false, "with --profile, profile each phase by itself")
 	flags.StringVar(&f.Dir, "dir", "", "keep the nodes' disks and logs in this new `FOLDER` (default: a temporary one)")
+	flags.StringVar(&f.CacheDir, "cache", "", "with stubs or idle hosts, keep the loaded cluster in this `FOLDER` for later runs of the same build and seed")
 	flags.TextVar(&f.Address, "address", netip.Addr{}, "the `IP` that controllers and hosts bind (default: a random one on loopback)")
 	flags.StringVar(&f.listen, "listen", "", "start no parts, and wait at this `IP:PORT` for those of the controller and hosts commands")
 	flags.IntVar(&f.Workers, "workers", 0, "with --listen, how many hosts commands to wait for")

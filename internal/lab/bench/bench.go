@@ -30,6 +30,8 @@ type Options struct {
 	Palisade, Lab string
 	// Dir, if set, holds the nodes' folders and logs, and is kept.
 	Dir string
+	// CacheDir, if set, keeps loaded clusters from one run to the next.
+	CacheDir string
 	// Address is what the parts on this machine bind. Zero picks a loopback address.
 	Address netip.Addr
 	// HostsPerProcess is zero for the number that suits the machine.
@@ -84,6 +86,7 @@ type run struct {
 	live, stubs int
 	pools       []record.Prefix
 
+	cache  *cacheEntry // or nil
 	rig    Rig
 	joined time.Duration // how long the hosts took to get their first leases
 	start  record.Time   // of the first phase
@@ -108,6 +111,13 @@ type run struct {
 func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, rec *record.Record, err error) {
 	r := &run{Options: o, spec: spec, began: time.Now(), board: fault.NewBoard(), world: workload.NewWorld(spec)}
 	r.chooseKinds()
+	err = r.openCache()
+	if r.cache != nil {
+		defer r.cache.lock.Close()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	if r.Dir == "" {
@@ -212,6 +222,9 @@ func (r *run) prepare(ctx context.Context) error {
 	middle := []step{join, load}
 	if r.loadsCold() {
 		middle = []step{load, {"warm", r.warmStubs}, join}
+	}
+	if r.cache != nil && r.cached() == nil {
+		middle = slices.Insert(middle, 1, step{"save", r.saveLoad})
 	}
 	for _, s := range slices.Concat([]step{{"start", r.startControllers}, {"enrol", r.enrolHosts}}, middle, []step{{"vms", r.awaitVMs}}) {
 		if err := r.step(ctx, s.name, s.work); err != nil {

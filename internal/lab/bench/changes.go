@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -143,9 +141,10 @@ func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup
 		callers.dismiss()
 		close(answers)
 	})
+	var pace pacer
 	for a := range r.spec.Arrivals() {
 		due := r.start.Add(a.Due)
-		if !sleepExactly(ctx, due) {
+		if !pace.until(ctx, due) {
 			return
 		}
 		send(a, outcome{due: due})
@@ -161,20 +160,6 @@ func (r *run) owesDeletes() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.log.owed > 0
-}
-
-// sleepExactly reports false if ctx ends first. Go's timers are up to a millisecond late, so the kernel does the last of it.
-func sleepExactly(ctx context.Context, until record.Time) bool {
-	const last = 2 * time.Millisecond
-	at := unix.NsecToTimespec(int64(until))
-	for left := until.Sub(fleet.Now()); left > 0 && ctx.Err() == nil; left = until.Sub(fleet.Now()) {
-		if left > last {
-			sleep(ctx, left-last)
-		} else {
-			_ = unix.ClockNanosleep(unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, &at, nil) // A signal only wakes it early.
-		}
-	}
-	return ctx.Err() == nil
 }
 
 func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.Edit) {

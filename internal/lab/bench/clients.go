@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
+	"github.com/palisade-cloud/palisade/internal/lab/lean"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
@@ -52,7 +54,11 @@ func (r *run) clientSpec() *ClientSpec {
 	return &ClientSpec{Access: r.access, RetryFor: r.spec.Length() + patience, IgnoreHolds: r.IgnoreHolds}
 }
 
+// newTenantClients makes the real client, with all its retries, over a transport that costs less.
 func newTenantClients(config client.Config) (clients []*client.Client, err error) {
+	config.NewTransport = func() http.RoundTripper {
+		return &lean.Transport{TLS: config.TLS, Dial: config.Dial, Silence: 5 * time.Second}
+	}
 	clients = make([]*client.Client, ownClients+sharedClients)
 	for i := 0; i < len(clients) && err == nil; i++ {
 		clients[i], err = client.New(config)

@@ -44,32 +44,32 @@ func (r *run) kept() []*fleet.Remote {
 	return r.keepers
 }
 
-func (r *run) startControllers(ctx context.Context) error {
-	staging := filepath.Join(r.Dir, "founders")
-	defer os.RemoveAll(staging)
-	founders := make([]home.Founder, len(r.keepers))
-	for i := range founders {
-		spec := home.ControllerSpec{Name: controllerName(i), Zone: r.zoneName(r.spec.ControllerZone(i)), Voter: i < r.spec.Fleet.Controllers, Listen: r.addresses(i), Advertise: r.addresses(i)}
-		if r.spec.Fleet.RTTMs+r.spec.Fleet.ZoneRTTMs > 0 || hitsControllers(r.spec, workload.Partition, workload.Isolate, workload.Mute, workload.Deaf, workload.Slow) {
-			spec.Listen = fleet.BehindProxy(spec.Advertise)
-		}
-		founders[i] = home.Founder{Dir: filepath.Join(staging, spec.Name), ControllerSpec: spec}
+// proxied tells whether keepers stand between their controllers and those controllers' peers.
+func (r *run) proxied() bool {
+	return r.spec.Fleet.RTTMs+r.spec.Fleet.ZoneRTTMs > 0 || hitsControllers(r.spec, workload.Partition, workload.Isolate, workload.Mute, workload.Deaf, workload.Slow)
+}
+
+func (r *run) startControllers(ctx context.Context) (err error) {
+	files := make([]map[string][]byte, len(r.keepers))
+	if l := r.cached(); l != nil {
+		r.access = l.Access
+		err = forEach(ctx, len(r.keepers), len(r.keepers), func(_ context.Context, i int) error {
+			return copyFolder(r.keepers[i].Dir, filepath.Join(r.cache.dir, controllerName(i)))
+		})
+	} else {
+		files, err = r.found()
 	}
-	if err := home.Found(func(a access.Access) error { r.access = a; return nil }, founders...); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := r.access.Save(filepath.Join(r.Dir, "config.json")); err != nil {
 		return err
 	}
-	for i, founder := range founders {
-		files, err := readFolder(founder.Dir)
-		if err != nil {
-			return err
-		}
-		installation := fleet.Installation{Index: i, Files: files, Profile: r.ProfileDir != "", Skewable: hitsControllers(r.spec, workload.Clock)}
-		if err := tell(ctx, r.keepers[i:i+1], "Install", installation); err != nil {
-			return err
-		}
+	_, err = callAll[fleet.None](ctx, r.keepers, "Install", func(i int) any {
+		return fleet.Installation{Index: i, Files: files[i], Profile: r.ProfileDir != "", Skewable: hitsControllers(r.spec, workload.Clock)}
+	})
+	if err != nil {
+		return err
 	}
 	r.board.Post(r.conditions())
 	if err := errors.Join(tell(ctx, r.keepers, "Impose", r.conditions()), r.connect()); err != nil {
@@ -77,6 +77,26 @@ func (r *run) startControllers(ctx context.Context) error {
 	}
 	go r.watchParts(ctx)
 	return r.awaitControllers(ctx)
+}
+
+// found makes a new cluster, and returns each controller's files.
+func (r *run) found() ([]map[string][]byte, error) {
+	staging := filepath.Join(r.Dir, "founders")
+	defer os.RemoveAll(staging)
+	founders := make([]home.Founder, len(r.keepers))
+	for i := range founders {
+		spec := home.ControllerSpec{Name: controllerName(i), Zone: r.zoneName(r.spec.ControllerZone(i)), Voter: i < r.spec.Fleet.Controllers, Listen: r.addresses(i), Advertise: r.addresses(i)}
+		if r.proxied() {
+			spec.Listen = fleet.BehindProxy(spec.Advertise)
+		}
+		founders[i] = home.Founder{Dir: filepath.Join(staging, spec.Name), ControllerSpec: spec}
+	}
+	err := home.Found(func(a access.Access) error { r.access = a; return nil }, founders...)
+	files := make([]map[string][]byte, len(founders))
+	for i := 0; i < len(files) && err == nil; i++ {
+		files[i], err = readFolder(founders[i].Dir)
+	}
+	return files, err
 }
 
 func readFolder(dir string) (map[string][]byte, error) {
@@ -136,9 +156,13 @@ func (r *run) enrolHosts(ctx context.Context) error {
 		specs[i] = map[record.Host]fleet.HostSpec{}
 	}
 	for h := range workload.HostIx(r.spec.Fleet.Hosts) {
-		specs[r.workerOf(h)][hostNumber(h)] = fleet.HostSpec{Kind: r.kinds[h], HostSpec: node.HostSpec{
+		spec := fleet.HostSpec{Kind: r.kinds[h], HostSpec: node.HostSpec{
 			Name: hostName(h), Zone: r.zoneName(r.spec.HostZone(h)), Rack: fmt.Sprint("rack-", r.spec.Rack(h)+1), CPUs: cpus, MemoryMiB: cpus * vmMemoryMiB,
 		}}
+		if l := r.cached(); l != nil {
+			spec.Enrolled = &l.Hosts[h]
+		}
+		specs[r.workerOf(h)][hostNumber(h)] = spec
 	}
 	enrolled, err := callAll[map[record.Host]fleet.Identity](ctx, r.workers, "Enrol", func(i int) any {
 		return fleet.Enrolment{Invitation: r.access.WithToken(token.Secret), Controllers: controllers, Hosts: specs[i]}

@@ -71,12 +71,7 @@ func (r *run) beforeAnyMove() time.Duration {
 
 // readVM reads as the operator, and outlasts any overload.
 func (r *run) readVM(ctx context.Context, t workload.TenantIx, id client.VMID) (*client.VM, error) {
-	for {
-		vm, err := r.names.asOperator[t].VM(ctx, id)
-		if client.CodeOf(err) != client.CodeOverloaded || !sleep(ctx, time.Second+rand.N(time.Second)) {
-			return vm, err
-		}
-	}
+	return persist(ctx, func() (*client.VM, error) { return r.names.asOperator[t].VM(ctx, id) })
 }
 
 // locate reads new VMs. If it cannot, the record would be no use, and the run ends.

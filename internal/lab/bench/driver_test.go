@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"runtime/debug"
@@ -51,13 +52,10 @@ func idleRun(b *testing.B, server *httptest.Server, rate float64) *run {
 	w := workload.NewWorld(spec)
 	r := &run{spec: spec, world: w, changes: workload.NewGenerator(w), prober: workload.NewProber(w)}
 	r.names = names{groups: make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs))}
-	for range ownClients + sharedClients {
-		c, err := client.New(client.Config{Endpoints: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
-		if err != nil {
-			b.Fatal(err)
-		}
-		b.Cleanup(c.Close)
-		r.clients = append(r.clients, c)
+	b.Cleanup(server.CloseClientConnections)
+	r.clients, err = newTenantClients(client.Config{Endpoints: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig, Dial: new(net.Dialer).DialContext})
+	if err != nil {
+		b.Fatal(err)
 	}
 	for t := range workload.TenantIx(len(w.Tenants)) {
 		r.names.tenants = append(r.names.tenants, r.clientOf(t).Tenant("tenant"))

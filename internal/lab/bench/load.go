@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -15,7 +17,7 @@ import (
 
 // tenantsAtOnce is how many tenants are loaded, or read back, at a time. Each waits for several rounds, which take longer in a large fleet.
 func (r *run) tenantsAtOnce() int {
-	return max(128, 16*runtime.NumCPU(), 32*len(r.keepers), min(len(r.hosts)/16, 512))
+	return max(128, 16*runtime.NumCPU(), 32*len(r.keepers), min(len(r.hosts)/8, 1000))
 }
 
 // loadsCold tells whether the tenants are made before any agent starts. Each host then takes its policy once,
@@ -24,10 +26,6 @@ func (r *run) loadsCold() bool { return r.stubs > 0 || r.live < r.spec.Fleet.Hos
 
 // load makes the world in the cluster.
 func (r *run) load(ctx context.Context) error {
-	r.say("loading %d tenants with %d groups and %d VMs", len(r.world.Tenants), len(r.world.Groups), len(r.world.VMs))
-	if err := r.addPools(ctx); err != nil {
-		return err
-	}
 	w := r.world
 	r.names = names{
 		tenants: make([]*client.TenantClient, len(w.Tenants)), asOperator: make([]*client.TenantClient, len(w.Tenants)),
@@ -35,13 +33,9 @@ func (r *run) load(ctx context.Context) error {
 		groups: make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
 		hostOf: map[client.HostID]workload.HostIx{},
 	}
-	err := forEach(ctx, len(w.Tenants), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
-		if err := r.loadTenant(ctx, workload.TenantIx(t)); err != nil {
-			return fmt.Errorf("load tenant %d: %w", t+1, err)
-		}
-		return nil
-	})
-	if err != nil {
+	if l := r.cached(); l != nil {
+		r.restoreLoad(l)
+	} else if err := r.makeTenants(ctx); err != nil {
 		return err
 	}
 	r.names.prepareReads(r.clients)
@@ -50,6 +44,19 @@ func (r *run) load(ctx context.Context) error {
 	}
 	r.say("the tenants are loaded")
 	return tell(ctx, r.readers, "Prepare", Preparation{*r.clientSpec(), r.names.access, r.names.groups})
+}
+
+func (r *run) makeTenants(ctx context.Context) error {
+	r.say("loading %d tenants with %d groups and %d VMs", len(r.world.Tenants), len(r.world.Groups), len(r.world.VMs))
+	if err := r.addPools(ctx); err != nil {
+		return err
+	}
+	return forEach(ctx, len(r.world.Tenants), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
+		if err := r.loadTenant(ctx, workload.TenantIx(t)); err != nil {
+			return fmt.Errorf("load tenant %d: %w", t+1, err)
+		}
+		return nil
+	})
 }
 
 // addPools adds exactly as many addresses as the workload has: one pool for
@@ -103,65 +110,77 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 	if err != nil {
 		return err
 	}
-	api, tenant := c.Tenant(created.ID), &r.world.Tenants[t]
-	r.names.asOperator[t], r.names.tenants[t] = api, c.WithToken(token.Secret).Tenant(created.ID)
-	r.names.access[t] = TenantAccess{created.ID, token.Secret}
-
-	for groups := range slices.Chunk(allGroups(tenant), workload.MaxEdits) {
-		edits := make([]client.Edit, len(groups))
-		for i, g := range groups {
-			edits[i].CreateGroup = &client.GroupSpec{Name: groupName(g)}
-		}
-		change, err := api.Change(ctx, edits, client.NoWait())
-		if err != nil {
-			return err
-		}
-		for i, g := range groups {
-			r.names.groups[g] = change.Results[i].Group
-		}
-	}
+	r.nameTenant(t, TenantAccess{created.ID, token.Secret})
+	api, tenant := r.names.asOperator[t], &r.world.Tenants[t]
 	if err := r.loadBlocks(ctx, api, t); err != nil {
 		return err
 	}
-	for edits := range slices.Chunk(firstEdits(r.world, tenant), workload.MaxEdits) {
-		if err := r.loadEdits(ctx, api, edits); err != nil {
+	// Most tenants are one change, in which a group goes by its name.
+	groups, edits := allGroups(tenant), firstEdits(r.world, tenant)
+	for len(groups)+len(edits) > 0 {
+		someGroups := groups[:min(len(groups), workload.MaxEdits)]
+		someEdits := edits[:min(len(edits), workload.MaxEdits-len(someGroups))]
+		if err := r.loadChange(ctx, api, someGroups, someEdits); err != nil {
 			return err
 		}
+		groups, edits = groups[len(someGroups):], edits[len(someEdits):]
 	}
 	return nil
 }
 
-func (r *run) loadEdits(ctx context.Context, api *client.TenantClient, edits []workload.Edit) error {
+func (r *run) nameTenant(t workload.TenantIx, a TenantAccess) {
+	c := r.clientOf(t)
+	r.names.access[t], r.names.asOperator[t], r.names.tenants[t] = a, c.Tenant(a.ID), c.WithToken(a.Token).Tenant(a.ID)
+}
+
+// loadChange creates some groups, and then makes some edits.
+func (r *run) loadChange(ctx context.Context, api *client.TenantClient, groups []workload.GroupIx, edits []workload.Edit) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	request := make([]client.Edit, len(edits))
-	for i, e := range edits {
-		request[i] = r.names.apiEdit(e)
+	request := make([]client.Edit, 0, len(groups)+len(edits))
+	for _, g := range groups {
+		r.names.groups[g] = client.GroupID(groupName(g))
+		request = append(request, client.Edit{CreateGroup: &client.GroupSpec{Name: groupName(g)}})
+	}
+	for _, e := range edits {
+		edit := r.names.apiEdit(e)
 		if e.Kind == workload.VMCreate {
-			request[i].CreateVM.Host = client.HostID(r.hosts[r.world.VMs[e.VM].Host].ID.String())
+			edit.CreateVM.Host = client.HostID(r.hosts[r.world.VMs[e.VM].Host].ID.String())
 		}
+		request = append(request, edit)
 	}
 	var options []client.WriteOption
 	if r.loadsCold() {
 		options = append(options, client.NoWait())
 	}
-	change, err := api.Change(ctx, request, options...)
-	for refusedAsOverloaded(err) { // all tenants create their VMs at once, and must take turns
-		change, err = api.Change(ctx, request, options...)
-	}
+	// All tenants create their VMs at once, and must take turns.
+	change, err := persist(ctx, func() (*client.Change, error) { return api.Change(ctx, request, options...) })
 	if err != nil {
 		return err
 	}
+	for i, g := range groups {
+		r.names.groups[g] = change.Results[i].Group
+	}
 	for i, e := range edits {
-		if e.Kind == workload.VMCreate {
-			addr, err := parseAddr(change.Results[i].Address)
+		if result := change.Results[len(groups)+i]; e.Kind == workload.VMCreate {
+			addr, err := parseAddr(result.Address)
 			if err != nil {
 				return err
 			}
-			r.names.vms[e.VM], r.world.VMs[e.VM].Addr = change.Results[i].VM, uint32(addr)
+			r.names.vms[e.VM], r.world.VMs[e.VM].Addr = result.VM, uint32(addr)
 		}
 	}
 	return nil
+}
+
+// persist repeats a call for as long as it is refused. The client does so only while few other calls are.
+func persist[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for {
+		result, err := call()
+		if !refusedAsOverloaded(err) || !sleep(ctx, 100*time.Millisecond+rand.N(time.Second)) {
+			return result, err
+		}
+	}
 }
 
 func refusedAsOverloaded(err error) bool {

@@ -41,6 +41,8 @@ type names struct {
 	groups     []client.GroupID
 	vms        []client.VMID
 
+	vmSum, groupSum summer
+
 	groupOf map[client.GroupID]workload.GroupIx
 	hostOf  map[client.HostID]workload.HostIx
 }

@@ -105,7 +105,9 @@ const hostsPerAddress = 12_000
 // spawn starts all parts on this machine, and returns where they will call.
 func (r *run) spawn(keepers int) (net.Listener, error) {
 	ownBlock := !r.Address.IsValid()
-	if ownBlock {
+	if l := r.cached(); l != nil {
+		r.Address = l.Address
+	} else if ownBlock {
 		// An address of its own keeps other programs from the ports of a node that is down.
 		r.Address = local.LoopbackBlock().Next()
 	}

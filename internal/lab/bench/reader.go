@@ -62,7 +62,8 @@ func (r *Reader) Read(orders []ReadOrder, outcomes *[]ReadOutcome) error {
 	*outcomes = make([]ReadOutcome, len(orders))
 	nonsense := make([]error, len(orders))
 	var flying sync.WaitGroup
-	for i := 0; i < len(orders) && sleepExactly(r.ctx, orders[i].At); i++ {
+	var pace pacer
+	for i := 0; i < len(orders) && pace.until(r.ctx, orders[i].At); i++ {
 		flying.Add(1)
 		r.callers.start(func() {
 			defer flying.Done()

@@ -18,7 +18,9 @@ type ReadOutcome struct {
 	Took         time.Duration
 	Phase        int32
 	List, Failed bool
-	reader       int // that made it, if the run has any
+	// Refused says that it failed with a 429.
+	Refused bool
+	reader  int // that made it, if the run has any
 }
 
 // Reads is what became of the workload's reads. Their times run from when each was due, and leave out those that failed.
@@ -46,9 +48,10 @@ func (r *run) sendReads(ctx context.Context) error {
 	}
 	drawer, callers := workload.NewReader(r.changes), newCrew()
 	defer callers.dismiss()
+	var pace pacer
 	for batch := r.drawReads(drawer, readsAtOnce); len(batch) > 0; batch = r.drawReads(drawer, readsAtOnce) {
 		for i := range batch {
-			if !sleepExactly(ctx, batch[i].At) {
+			if !pace.until(ctx, batch[i].At) {
 				return nil
 			}
 			callers.start(func() {
@@ -85,20 +88,18 @@ func (r *run) drawReads(drawer *workload.Reader, most int) []ReadOrder {
 func (n *names) makeRead(ctx context.Context, read *ReadOrder) (ReadOutcome, error) {
 	o := ReadOutcome{Phase: int32(read.Phase), List: read.List}
 	o.Glance = record.Glance{Tenant: tenantNumber(read.Tenant), OfVMs: read.OfVMs, Sent: fleet.Now()}
-	api := &n.readers[read.Tenant]
-	var nonsense error
-	switch {
-	case read.List && read.OfVMs:
-		nonsense = readPage(ctx, api, "/vms", &o, n.sumOfVM)
-	case read.List:
-		nonsense = readPage(ctx, api, "/groups", &o, n.sumOfGroup)
-	case read.OfVMs:
-		o.Object = uint64(vmNumber(read.VM))
-		nonsense = readObject(ctx, api, "/vms/"+string(read.VMID), &o, n.sumOfVM)
-	default:
-		o.Object = uint64(groupNumber(read.Group))
-		nonsense = readObject(ctx, api, "/groups/"+string(n.groups[read.Group]), &o, n.sumOfGroup)
+	path, sum := "/groups", n.groupSum
+	if read.OfVMs {
+		path, sum = "/vms", n.vmSum
 	}
+	switch {
+	case read.List:
+	case read.OfVMs:
+		o.Object, path = uint64(vmNumber(read.VM)), path+"/"+string(read.VMID)
+	default:
+		o.Object, path = uint64(groupNumber(read.Group)), path+"/"+string(n.groups[read.Group])
+	}
+	nonsense := n.readers[read.Tenant].read(ctx, path, &o, sum)
 	o.Took = o.Answered.Sub(read.At)
 	return o, nonsense
 }
@@ -111,6 +112,7 @@ type TenantAccess struct {
 
 // prepareReads follows from the tenants' access and the groups.
 func (n *names) prepareReads(clients []*client.Client) {
+	n.vmSum, n.groupSum = remembering(n.sumOfVM), remembering(n.sumOfGroup)
 	n.groupOf = make(map[client.GroupID]workload.GroupIx, len(n.groups))
 	for g, groupID := range n.groups {
 		n.groupOf[groupID] = workload.GroupIx(g)
@@ -119,64 +121,6 @@ func (n *names) prepareReads(clients []*client.Client) {
 		own := clients[clientIndex(workload.TenantIx(t))].WithToken(a.Token)
 		n.readers = append(n.readers, tenantReader{own.WithNoRetryOverloaded(), "/v1/tenants/" + string(a.ID)})
 	}
-}
-
-// A tenantReader reads with a tenant's token, and does not retry a 429.
-type tenantReader struct {
-	client *client.Client
-	path   string
-}
-
-func (t *tenantReader) get(ctx context.Context, path string, out any, o *ReadOutcome) (found bool) {
-	err := t.client.Get(ctx, t.path+path, out)
-	o.Answered, o.Failed = fleet.Now(), err != nil && (o.List || client.CodeOf(err) != client.CodeNotFound)
-	return err == nil
-}
-
-// A summer gives an object's number and the sum of its facts, or an error if the bench never made such an object.
-type summer[T any] func(*T) (number, sum uint64, _ error)
-
-func readObject[T any](ctx context.Context, api *tenantReader, path string, o *ReadOutcome, sum summer[T]) (nonsense error) {
-	var object T
-	if api.get(ctx, path, &object, o) {
-		_, o.Sum, nonsense = sum(&object)
-	}
-	return nonsense
-}
-
-func readPage[T any](ctx context.Context, api *tenantReader, path string, o *ReadOutcome, sum summer[T]) error {
-	var page client.Page[T]
-	if !api.get(ctx, path, &page, o) {
-		return nil
-	}
-	o.Version = record.Version(page.Version)
-	for i := range page.Items {
-		number, part, nonsense := sum(&page.Items[i])
-		if nonsense != nil {
-			return nonsense
-		}
-		o.Sum += part
-		if page.Next != "" {
-			o.Object = number
-		}
-	}
-	return nil
-}
-
-func (n *names) sumOfVM(vm *client.VM) (number, sum uint64, _ error) {
-	facts, err := n.appendReadVM(make([]record.Edit, 0, 8), vm)
-	if err != nil {
-		return 0, 0, err
-	}
-	return uint64(facts[0].VM), record.SumOf(facts), nil
-}
-
-func (n *names) sumOfGroup(group *client.Group) (number, sum uint64, _ error) {
-	if group.Name == defaultGroup {
-		return 0, 0, nil
-	}
-	facts, err := n.appendReadRules(make([]record.Edit, 0, 48), group)
-	return uint64(groupNumber(n.groupOf[group.ID])), record.SumOf(facts), err
 }
 
 func glancesOf(reads []ReadOutcome) []record.Glance {

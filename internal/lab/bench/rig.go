@@ -15,6 +15,8 @@ import (
 
 // Rig says what the bench itself saved, left out or added, and where the run's time went.
 type Rig struct {
+	// Cached says that the controllers began from the disks of an earlier run's load.
+	Cached bool `json:"cached"`
 	// IdleHosts were enrolled and given VMs, but never ran.
 	IdleHosts int `json:"idle_hosts"`
 	// WarmStubs began at the load's last version, and pulled no snapshot of the tenants that they then held.
@@ -68,8 +70,8 @@ func (r *run) describeFleet(ctx context.Context) error {
 }
 
 func (r *Rig) write(w io.Writer) {
-	fmt.Fprintf(w, "rig: %d idle hosts, %d warm stubs, %d witnesses apart, %d deletes repeated, %d collections in workers; seconds:",
-		r.IdleHosts, r.WarmStubs, r.WitnessesApart, r.RepeatedDeletes, r.WorkerCollections)
+	fmt.Fprintf(w, "rig: %s load, %d idle hosts, %d warm stubs, %d witnesses apart, %d deletes repeated, %d collections in workers; seconds:",
+		map[bool]string{true: "cached", false: "fresh"}[r.Cached], r.IdleHosts, r.WarmStubs, r.WitnessesApart, r.RepeatedDeletes, r.WorkerCollections)
 	for _, s := range r.Steps {
 		fmt.Fprintf(w, " %s %.0f", s.Name, s.Seconds)
 	}

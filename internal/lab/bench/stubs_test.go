@@ -1,6 +1,8 @@
 package bench_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -67,4 +69,37 @@ func onlyTheLiveHostsRun(t *testing.T) {
 	if rig := report.Rig; rig.IdleHosts != 16 || report.Stubs != 16 || rig.WitnessesApart != 5 || len(rec.Faults[0].Hosts) != 32 {
 		t.Errorf("%d stubs, a fault of %s, and %+v", report.Stubs, report.Faults[0].Targets, rig)
 	}
+}
+
+func TestALoadIsCachedForItsOwnBuildAndSeed(t *testing.T) {
+	inParallel(t)
+	conclusive.Run(t, loadIsCached)
+}
+
+func loadIsCached(t *testing.T) {
+	spec := load(t, "laptop.json")
+	spec.Faults, spec.Phases[0].Seconds = nil, 2
+	o := options(t)
+	o.RealHosts, o.CacheDir = 20, folder(t)
+	run := func(what string, cached bool) {
+		t.Helper()
+		if report, _ := mustPass(t, spec, o); report.Rig.Cached != cached || report.Rig.WarmStubs != report.Stubs {
+			t.Errorf("%s: %+v", what, report.Rig)
+		}
+	}
+	run("the first run", false)
+	o.RealHosts, spec.Phases[0].ReadsPerS = 30, 100
+	run("one with other phases and stubs", true)
+
+	program, err := os.ReadFile(o.Palisade)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Palisade = filepath.Join(folder(t), "palisade")
+	if err := os.WriteFile(o.Palisade, append(program, 0), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	run("another build", false)
+	spec.Seed++
+	run("another seed", false)
 }

@@ -23,7 +23,7 @@ import (
 )
 
 // Protocol is the version of the calls between a driver and its parts.
-const Protocol = 6
+const Protocol = 7
 
 // Now reads the monotonic clock that all processes of a machine share.
 func Now() record.Time {
@@ -40,6 +40,8 @@ type Description struct {
 	Protocol int
 	// Controller is the API address of a keeper's controller. A worker has none.
 	Controller string
+	// Dir is that controller's folder.
+	Dir string
 	// InMemory says that its controller's folder is not on a disk.
 	InMemory bool
 	// Address is where a worker's hosts take datagrams.

@@ -3,6 +3,8 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"crypto"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,12 +18,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/hugepages"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 // A host is one server of the fleet, however it is made. It notes its packets
@@ -92,6 +96,8 @@ type Enrolment struct {
 type HostSpec struct {
 	node.HostSpec
 	Kind HostKind
+	// Enrolled, unless nil, is from an earlier run on the same cluster.
+	Enrolled *Identity
 }
 
 // HostKind says how much of a host there is.
@@ -110,6 +116,8 @@ const (
 type Identity struct {
 	ID              id.Host
 	Tunnel, Witness netip.AddrPort
+	// Certificate and Key are in PEM.
+	Certificate, Key []byte
 }
 
 // Enrol makes hosts and enrols them through the API. The first Impose starts them.
@@ -139,21 +147,22 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 			rack = switches[spec.Rack]
 		}
 		group.Go(func() error {
-			enrolled, err := node.Enrol(ctx, c, e.Invitation, spec.HostSpec)
+			enrolled, identity, err := e.enrol(ctx, c, spec)
 			if err != nil {
 				return fmt.Errorf("enrol %s: %w", spec.Name, err)
 			}
 			made.Lock()
 			defer made.Unlock()
 			if spec.Kind == Idle {
-				(*identities)[number] = Identity{ID: enrolled.ID}
+				(*identities)[number] = identity
 				return nil
 			}
 			h, err := newPackedHost(w, number, enrolled, rack)
 			if err != nil {
 				return fmt.Errorf("make %s: %w", spec.Name, err)
 			}
-			w.hosts[number], (*identities)[number] = h, h.Identity
+			identity.Tunnel, identity.Witness = h.Tunnel, h.Witness
+			w.hosts[number], (*identities)[number] = h, identity
 			return nil
 		})
 	}
@@ -161,6 +170,24 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 }
 
 const enrolmentsAtOnce = 8
+
+// enrol returns an identity that has no addresses yet.
+func (e *Enrolment) enrol(ctx context.Context, c *client.Client, spec HostSpec) (*node.Enrolment, Identity, error) {
+	if was := spec.Enrolled; was != nil {
+		credentials, err := pki.LoadHost([]byte(e.Invitation.CA), was.Certificate, was.Key)
+		return &node.Enrolment{ID: was.ID, Controllers: e.Controllers, HostCredentials: credentials}, Identity{ID: was.ID, Certificate: was.Certificate, Key: was.Key}, err
+	}
+	enrolled, err := node.Enrol(ctx, c, e.Invitation, spec.HostSpec)
+	if err != nil {
+		return nil, Identity{}, err
+	}
+	pair, err := enrolled.TLS().GetClientCertificate(nil)
+	if err != nil {
+		return nil, Identity{}, err
+	}
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]})
+	return enrolled, Identity{ID: enrolled.ID, Certificate: certificate, Key: pki.KeyPEM(pair.PrivateKey.(crypto.Signer))}, nil
+}
 
 func (w *Worker) eachHost(do func(record.Host, host) error) error {
 	w.mu.Lock()
