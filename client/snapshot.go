@@ -35,6 +35,7 @@ type Snapshot struct {
 	Problem     string        `json:"problem,omitempty" doc:"Why it has failed, what is or may be wrong with its data, or what holds up its deletion."`
 	VM          VMID          `json:"vm" doc:"That it was taken of, and that may be gone."`
 	VMName      string        `json:"vm_name" doc:"As it was then."`
+	VMDeleted   bool          `json:"vm_deleted,omitempty" doc:"That VM is gone. The snapshot can still be the disk of another."`
 	Groups      []GroupID     `json:"groups,omitempty" doc:"The VM's, as they were then. A limited token can use the snapshot only if it has them all."`
 	SizeMiB     int           `json:"size_mib" doc:"That of the disk."`
 	StoredBytes int64         `json:"stored_bytes" doc:"Its data, compressed, whether or not other snapshots share it. The quota counts this."`

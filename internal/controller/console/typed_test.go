@@ -27,8 +27,6 @@ func TestTypedTextOutlastsRefusalsAndFailedLoads(t *testing.T) {
 	apitest.Must(acme.Change(ctx, []client.Edit{{RemoveRule: &client.RemoveRule{Group: "admin", Rule: &ssh}}}))
 	b.clickIn("dialog", "Review")
 	kept("Someone else has changed this")
-	b.clickIn("dialog", "Load the latest")
-	kept("changed or removed that rule")
 
 	evaluate[bool](b, `!(window.fetch = () => Promise.reject())`)
 	b.clickIn("dialog", "Load the latest")
@@ -40,6 +38,10 @@ func TestTypedTextOutlastsRefusalsAndFailedLoads(t *testing.T) {
 	b.seeCount("dialog[open]", 0)
 	b.enter("token", apitest.Must(cluster.Operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: acme.ID})).Secret+"\r")
 	kept("Review")
+
+	b.clickIn("dialog", "Review")
+	b.clickIn("dialog", "Load the latest")
+	kept("changed or removed the rule")
 
 	apitest.Must(cluster.Operator.Tenant(acme.ID).AddRule(ctx, "admin", ssh))
 	b.clickIn("dialog", "Review")

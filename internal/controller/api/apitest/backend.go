@@ -43,6 +43,9 @@ type Faults struct {
 	ClockOffset time.Duration
 	// Console is what every VM's console holds.
 	Console string
+	// CallTime is how long each call to a host takes, and CallError what it then fails with.
+	CallTime  time.Duration
+	CallError error
 }
 
 // Backend is an api.Backend whose commands commit at once.
@@ -341,8 +344,10 @@ func (b *Backend) Present() state.Present { return state.Present{Time: state.Tim
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {
 	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return vm.Answer{Console: []byte(b.faults.Console)}, nil
+	faults := b.faults
+	b.mu.RUnlock()
+	time.Sleep(faults.CallTime)
+	return vm.Answer{Console: []byte(faults.Console)}, faults.CallError
 }
 
 // Snapshot captures the state.

@@ -55,6 +55,9 @@ func (s *Server) CallHost(ctx context.Context, v *state.VM, call vm.Call) (vm.An
 	if errors.Is(err, vm.ErrNotRunning) || errors.Is(err, vm.ErrUnsupported) {
 		return answer, Fail(client.CodeConflict, "", "%s: %v", v.Name, err)
 	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return answer, Fail(client.CodeHostUnreachable, "", "the host of VM %s did not answer", v.Name)
+	}
 	if err != nil {
 		return answer, Fail(client.CodeHostUnreachable, "", "the host of VM %s could not serve the request: %v", v.Name, err)
 	}

@@ -2,7 +2,8 @@ import { duration, el, empty, moment, plural, svg } from "./dom.js";
 
 const [width, height] = [720, 220];
 const plot = { left: 52, right: width - 12, top: 10, bottom: height - 24 };
-const spansMS = [60_000, 120_000, 300_000, 600_000];
+// Half of each span is a time that duration writes exactly.
+const spansMS = [60_000, 120_000, 240_000, 600_000];
 
 // latencyChart draws each second's quantiles. The scale is logarithmic, because a
 // wait for a dead host's lease is a thousand times the usual time.

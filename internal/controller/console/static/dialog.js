@@ -45,13 +45,14 @@ class ActionForm {
     this.fields = fieldSet(fields, draft.typed, () => this.change({ effects: undefined }));
     this.outcome = el("div", { class: "outcome", "aria-live": "polite" });
     this.buttons = el("div", { class: "buttons" });
+    const about = action.about?.(subject);
     const submit = (event) => {
       event.preventDefault();
       if (draft.key) send(findWrite(draft.key));
       else this.work(() => this.submit());
     };
     this.node = el("form", { novalidate: true, submit }, el("h2", { id: "dialog-title" }, this.title),
-      el("div", { class: "dialog-body" }, action.about && el("p", { class: "muted" }, action.about(subject)), this.fields.node, this.outcome), this.buttons);
+      el("div", { class: "dialog-body" }, about && el("p", { class: "muted" }, about), this.fields.node, this.outcome), this.buttons);
   }
 
   start() {

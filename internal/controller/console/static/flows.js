@@ -1,12 +1,12 @@
 import { get, path } from "./api.js";
 import { badge, card, code, duration, el, empty, link, moment, muted, number } from "./dom.js";
-import { live, numeric, table } from "./live.js";
+import { liveWhileRunning, numeric, table } from "./live.js";
 import { ruleText } from "./rules.js";
 
 // Each refresh asks all of the tenant's hosts, so this panel is slower than the others.
 export function flowsCard(tenant, name) {
   const load = () => get(path`/tenants/${tenant}/vms/${name}/flows`, { limit: 25 });
-  return card("Flows", muted("live connections, and refusals of the last hour"), live({ load, draw: (flows) => draw(tenant, flows), everyMS: 5000 }));
+  return card("Flows", muted("live connections, and refusals of the last hour"), liveWhileRunning({ load, draw: (flows) => draw(tenant, flows), everyMS: 5000, waitsMS: 3000 }));
 }
 
 function draw(tenant, { connections, total_connections, refusals, total_refusals, gaps }) {

@@ -18,9 +18,10 @@ export const firstGroups = (tenant) => firstNames(path`/tenants/${tenant}/groups
 const groupRoute = ({ tenant, id }) => path`/tenants/${tenant}/groups/${id}`;
 
 // readGroup takes a target that has a tenant and a group's id, and perhaps one of the group's rules or members.
+// The rule is marked as gone if the group no longer has it.
 async function readGroup(target) {
   const { id, name, description, etag, rules, rule_sets } = await get(groupRoute(target));
-  const rule = target.rule && (rules.find((one) => one.id === target.rule.id) ?? wrong("Someone has changed or removed that rule."));
+  const rule = target.rule && (rules.find((one) => one.id === target.rule.id) ?? { ...target.rule, gone: true });
   return { ...target, id, name, description, etag, rule, otherSets: rule && otherSetsWith(rule, rule_sets) };
 }
 
@@ -85,14 +86,16 @@ const ruleForm = {
 
 const ruleOf = ({ peer_kind, end, ...values }) => withProtocol(values);
 
+function addingRule(group, values) {
+  const rule = ruleOf(values);
+  return editGroup(group, "POST", "/rules", { add_rule: { group: group.id, rule } }, rule);
+}
+
 export const addRule = groupAction("add-rule", {
   ...ruleForm,
   label: "Add rule",
   title: (group) => `Add a rule to ${group.name}`,
-  request(group, values) {
-    const rule = ruleOf(values);
-    return editGroup(group, "POST", "/rules", { add_rule: { group: group.id, rule } }, rule);
-  },
+  request: addingRule,
 });
 
 export const editRule = groupAction("edit-rule", {
@@ -104,9 +107,11 @@ export const editRule = groupAction("edit-rule", {
     const group = await ruleForm.load(target);
     return group.otherSets.length === 0 ? group : wrong(`That rule now belongs to the rule set ${group.otherSets[0]}, so it cannot be edited here.`);
   },
-  title: (group) => `Edit a rule of ${group.name}`,
+  title: (group) => (group.rule.gone ? `Add a rule to ${group.name}` : `Edit a rule of ${group.name}`),
+  about: ({ rule }) => rule.gone && "Someone has changed or removed the rule that you were editing. This adds yours, and leaves theirs as it is.",
   // What is left as it was is kept by the controller, which then spares a rule that the group has already.
   request(group, values) {
+    if (group.rule.gone) return addingRule(group, { ...values, expires: values.end === "kept" ? group.rule.expires : undefined });
     const kept = { keep_expiry: values.end === "kept", keep_description: values.description === group.rule.description };
     const rule = ruleOf({ ...values, description: kept.keep_description ? undefined : values.description });
     return change(group.tenant, [unchanged(group), { remove_rule: { group: group.id, id: group.rule.id } }, { add_rule: { group: group.id, rule, ...kept } }]);
@@ -116,6 +121,10 @@ export const editRule = groupAction("edit-rule", {
 export const removeRule = groupAction("remove-rule", {
   label: "Remove",
   danger: true,
+  async load(target) {
+    const group = await readGroup(target);
+    return group.rule.gone ? wrong("Someone has changed or removed that rule.") : group;
+  },
   title: (group) => `Remove a rule from ${group.name}`,
   about: ({ rule, otherSets }) => [`The rule is ${ruleText(rule)}.`, otherSets.map((set) => ` Whatever keeps the rule set ${set} may put it back.`)],
   request: (group) => editGroup(group, "DELETE", path`/rules/${group.rule.id}`, { remove_rule: { group: group.id, id: group.rule.id } }),

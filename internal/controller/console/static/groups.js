@@ -1,7 +1,7 @@
-import { get, path } from "./api.js";
+import { path } from "./api.js";
 import { badge, buttons, card, chips, el, empty, link, morph, muted, plural, prose } from "./dom.js";
 import { addMember, addRule, createGroup, deleteGroup, describeGroup, editRule, removeMember, removeRule } from "./group-actions.js";
-import { historyTable } from "./history.js";
+import { getOrRecall, historyTable, whileThere } from "./history.js";
 import { live, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
 import { endColumn, otherSetsWith, peer, setsWith, towards, traffic } from "./rules.js";
 import { vmColumns } from "./vms.js";
@@ -46,8 +46,8 @@ export function groupView(tenant, id, operator) {
   };
   const columns = [...vmColumns(operator), rowActions((vm) => removeMember({ tenant, id, vm }))];
   return [
-    live({ load: () => get(route), draw }),
-    card("Members", adding, pagedTable(`${route}/members`, naturally, columns, "This group has no members.")),
+    live({ load: () => getOrRecall(tenant, "group", id), draw }),
+    whileThere(card("Members", adding, pagedTable(`${route}/members`, naturally, columns, "This group has no members."))),
     card("History", null, historyTable(path`/tenants/${tenant}`, { group: id })),
   ];
 }

@@ -1,3 +1,4 @@
+import { get, path } from "./api.js";
 import { badge, card, duration, el, form, go, input, link, moment, muted, number, plural } from "./dom.js";
 import { pagedTable } from "./live.js";
 import { tenantColumn, withTenantNames } from "./tenant-names.js";
@@ -49,6 +50,17 @@ function gaps({ items = [], missing = [], undone = [], namesakes }) {
 export const historyTable = (route, query) =>
   pagedTable(`${route}/audit`, { order: "newest", ...query }, route ? columns(route) : columns(route).toSpliced(2, 0, tenantColumn), "No change matches.",
     { atLeast: 1, after: gaps, keyOf: (entry) => `${entry.version} ${entry.tenant}`, complete: route ? undefined : withTenantNames });
+
+// getOrRecall reads a tenant's "group" or "vm". If that is gone, the error says what it was called, and when it was deleted.
+export const getOrRecall = (tenant, kind, ref) => get(path`/tenants/${tenant}/${kind}s/${ref}`).catch(async (error) => {
+  if (error.status !== 404) throw error;
+  const { items: [last] } = await get(path`/tenants/${tenant}/audit`, { [kind]: ref, order: "newest", limit: 1 }).catch(() => Promise.reject(error));
+  const end = last?.details?.find((detail) => detail.action === `delete_${kind}` && [detail[kind], detail[`${kind}_name`]].includes(ref));
+  throw end ? Object.assign(error, { message: `${end[`${kind}_name`]} (${end[kind]}) was deleted at ${moment(last.at)}` }) : error;
+});
+
+// whileThere marks a card that is hidden once the subject of its page is gone.
+export const whileThere = (card) => Object.assign(card, { className: `${card.className} while-there` });
 
 export function historyView(route, query) {
   const names = route ? { group: "Group", vm: "VM", token: "Token", address: "Address" } : { token: "Token", address: "Address" };

@@ -3,12 +3,14 @@ import { buttons, duration, el, empty, morph, number, put } from "./dom.js";
 import { mayWrite } from "./rights.js";
 
 const pageSize = 50;
-// A sound controller refreshes every panel well within this.
-const freshMS = 6000;
+// A sound controller refreshes a panel well within this of when that is due.
+const graceMS = 4000;
 
 // live keeps a panel up to date for as long as it is on the page, with one request
 // at a time. What is shown fades when a request fails, or when it is old for any other reason.
-export function live({ load, draw, everyMS = 2000 }) {
+// waitsMS is how long a sound controller may wait for hosts before it answers.
+export function live({ load, draw, everyMS = 2000, waitsMS = 0 }) {
+  const freshMS = everyMS + 2 * waitsMS + graceMS;
   const body = el("div", {}, el("p", { class: "empty loading" }, "Loading…"));
   const alert = el("p", { class: "error", role: "alert", hidden: true });
   const node = el("div", { class: "live" }, alert, body);
@@ -54,6 +56,13 @@ export function live({ load, draw, everyMS = 2000 }) {
   refresh();
   return Object.assign(node, { refresh });
 }
+
+// liveWhileRunning is live for what only a running VM has. It is no fault that a stopped one has none.
+export const liveWhileRunning = ({ load, draw, ...options }) => live({
+  ...options,
+  load: () => load().catch((error) => (error.code === "conflict" ? { absent: error.message } : Promise.reject(error))),
+  draw: (data) => (data.absent ? empty(`${data.absent}.`) : draw(data)),
+});
 
 addEventListener("written", () => document.querySelectorAll(".live").forEach((panel) => panel.refresh()));
 

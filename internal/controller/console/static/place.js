@@ -82,6 +82,23 @@ export function arrive(draw) {
   restore();
 }
 
+// A list's rows are taller in a narrow window, so a new width keeps the row that was uppermost where it was.
+let anchor;
+
+function noteAnchor() {
+  if (anchor && anchor.width !== innerWidth) return;
+  const row = scrollY > 0 && [...document.querySelectorAll("main tbody tr")].find((row) => row.getBoundingClientRect().top >= 0);
+  anchor = { width: innerWidth, row, top: row && row.getBoundingClientRect().top };
+}
+
+function keepAnchor() {
+  if (!anchor || anchor.width === innerWidth) return;
+  if (anchor.row?.isConnected) scrollBy(0, anchor.row.getBoundingClientRect().top - anchor.top);
+  anchor.width = innerWidth;
+}
+
+addEventListener("scroll", noteAnchor, { passive: true });
+addEventListener("resize", keepAnchor);
 addEventListener("drawn", restore);
 addEventListener("pagehide", leave);
 for (const act of ["wheel", "keydown", "pointerdown"]) addEventListener(act, () => (restoring = false), { passive: true });

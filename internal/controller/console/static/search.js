@@ -14,6 +14,7 @@ export const searchBox = (text) =>
   form({}, ({ q }) => go(`/search?${new URLSearchParams({ q })}`), input("q", "Search by name or address", { type: "search", required: true, value: text }));
 
 export function searchPage(query, operator) {
+  if (!query.q?.trim()) return card("Search", null, empty("Type a name, an address or an id."));
   const columns = [
     { title: "Name", cell: (hit) => el("strong", {}, link(kinds[hit.kind][1](hit), hit.name)) },
     { title: "Kind", cell: (hit) => kinds[hit.kind][0] },

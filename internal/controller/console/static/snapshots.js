@@ -26,7 +26,7 @@ export const takeSnapshot = defineAction("take-snapshot", {
 const restore = defineAction("restore-snapshot", {
   label: "Restore",
   danger: true,
-  allowed: (snapshot) => mayEditVM(snapshot) && snapshot.state === "ready",
+  allowed: (snapshot) => mayEditVM(snapshot) && snapshot.state === "ready" && !snapshot.vm_deleted,
   load: async (snapshot) => ({ snapshot, vm: await get(vmRoute({ tenant: snapshot.tenant, id: snapshot.vm })) }),
   title: ({ snapshot, vm }) => `Restore ${vm.name} from ${snapshot.name}`,
   about: ({ snapshot }) => `This replaces the VM's disk, so all that was written to it since ${moment(snapshot.created)} is lost. The VM must be stopped.`,
@@ -49,7 +49,7 @@ export function snapshotsCard(tenant, vm) {
   const columns = [
     { title: "Name", cell: (snapshot) => el("strong", {}, snapshot.name) },
     { title: "State", cell: (snapshot) => [badge(snapshot.state, tones[snapshot.state]), snapshot.problem && muted(" ", snapshot.problem)] },
-    !vm && { title: "VM", cell: (snapshot) => link(vmRoute({ tenant, id: snapshot.vm }), snapshot.vm_name) },
+    !vm && { title: "VM", cell: (snapshot) => [link(vmRoute({ tenant, id: snapshot.vm }), snapshot.vm_name), snapshot.vm_deleted && muted(" deleted")] },
     { title: "Taken", cell: (snapshot) => el("time", {}, moment(snapshot.created)) },
     { title: "Disk", numeric: true, cell: (snapshot) => memory(snapshot.size_mib) },
     { title: "Stored", numeric: true, cell: (snapshot) => memory(snapshot.stored_bytes / 2 ** 20) },

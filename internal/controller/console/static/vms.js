@@ -1,8 +1,8 @@
 import { get, path } from "./api.js";
 import { badge, buttons, card, chips, code, el, empty, form, go, input, link, memory, muted, plural } from "./dom.js";
 import { flowsCard } from "./flows.js";
-import { historyTable } from "./history.js";
-import { live, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
+import { getOrRecall, historyTable, whileThere } from "./history.js";
+import { live, liveWhileRunning, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
 import { quarantineBadge, quarantines, quarantineVM } from "./quarantine.js";
 import { mayEditVM } from "./rights.js";
 import { hasDisk, snapshotsCard, takeSnapshot } from "./snapshots.js";
@@ -53,10 +53,10 @@ export function vmView(tenant, name, operator) {
       quarantines(vm.quarantines));
   };
   return [
-    live({ load: () => get(route), draw }),
+    live({ load: () => getOrRecall(tenant, "vm", name), draw }),
     snapshots,
-    flowsCard(tenant, name),
-    card("Dropped packets", muted("since it started"), live({ load: () => get(`${route}/drops`), draw: drops })),
+    whileThere(flowsCard(tenant, name)),
+    whileThere(card("Dropped packets", muted("since it started"), liveWhileRunning({ load: () => get(`${route}/drops`), draw: drops }))),
     card("History", null, historyTable(path`/tenants/${tenant}`, { vm: name })),
   ];
 }
