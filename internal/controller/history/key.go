@@ -124,7 +124,7 @@ func eachKey(r *state.Record, add func(Key)) {
 		changed(g.OldName(), g.Name, func(name string) { add(nameKey(groupNameKey, t, name)) })
 	}
 	for _, c := range r.Blocks {
-		add(blocksOn(t, c.Key().Flows.Shelf()))
+		add(blocksOn(t, c.Key().Flows.CIDR.Shelf()))
 	}
 	for _, v := range r.Concerns {
 		add(VM(t, v))

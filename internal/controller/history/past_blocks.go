@@ -20,7 +20,7 @@ func (p *Past) Blocks(ctx context.Context, t id.Tenant, a policy.Addr) (blocks [
 		var present []*state.Block
 		shelf, seen := a.Network(bits), map[state.BlockKey]bool{}
 		was := func(key state.BlockKey, b *state.Block) {
-			if key.Flows.Shelf() == shelf && key.Flows.CIDR.Contains(a) && !seen[key] {
+			if key.Flows.CIDR.Shelf() == shelf && key.Flows.CIDR.Contains(a) && !seen[key] {
 				seen[key], blocks = true, append(blocks, b)
 			}
 		}

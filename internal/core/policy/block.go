@@ -46,13 +46,13 @@ func (b Block) Matches(d Direction, proto Proto, port uint16, peer Addr) bool {
 	return r.Matches(d, proto, port, peer, nil)
 }
 
-// ShelfBits are the sizes of shelves. An index files each block on the smallest shelf that holds all its addresses.
+// ShelfBits are the sizes of shelves. An index files each block, and each entry of a list, on the smallest shelf that holds all its addresses.
 // So the blocks of an address are on three shelves, and a list of thousands leaves a few on each.
 var ShelfBits = [...]uint8{24, 12, 0}
 
-// Shelf is the network under which the block is filed.
-func (b Block) Shelf() Prefix {
-	return b.CIDR.Addr.Network(ShelfBits[slices.IndexFunc(ShelfBits[:], func(bits uint8) bool { return bits <= b.CIDR.Bits })])
+// Shelf is the network under which a block or an entry with this prefix is filed.
+func (p Prefix) Shelf() Prefix {
+	return p.Addr.Network(ShelfBits[slices.IndexFunc(ShelfBits[:], func(bits uint8) bool { return bits <= p.Bits })])
 }
 
 // Network is the prefix of a length that holds the address.

@@ -19,6 +19,9 @@ func (t *Table) MayAllow(d Direction, own, peer Addr, proto Proto, port uint16) 
 		return groups
 	}
 	ownGroups, peerGroups := groupsOf(own), groupsOf(peer)
+	for _, e := range t.entriesOf(nil, peer) {
+		peerGroups[e.list] = true
+	}
 	matches := func(p *packedRule) bool {
 		r := p.unpack()
 		return (r.Peer == 0 || peerGroups[r.Peer]) && r.Matches(d, proto, port, peer, []id.Group{r.Peer})

@@ -19,16 +19,22 @@ func (r *Rule) Covers(s *Rule) bool {
 	return r.CIDR.Bits <= s.CIDR.Bits && r.CIDR.Contains(s.CIDR.Addr)
 }
 
-// OnlyNarrows reports whether a change grants nothing but rules that lie within others, which it takes from the same groups.
+// OnlyNarrows reports whether a change grants nothing but rules and entries that lie within others, which it takes from the same groups and lists.
 func (t *Table) OnlyNarrows(ops []Op) bool {
 	removed := map[id.Group][]*Rule{}
+	unlisted := map[id.Group]Networks{}
 	for i := range ops {
 		if op := &ops[i]; op.Kind == RemoveRule {
 			removed[op.Group] = append(removed[op.Group], &op.Rule)
+		} else if op.Kind == RemoveEntries {
+			unlisted[op.Group] = op.Entries
 		}
 	}
 	for i := range ops {
 		op := &ops[i]
+		if op.Kind == AddEntries && op.Entries.Within(unlisted[op.Group]) {
+			continue
+		}
 		if op.Kind != Renamed && t.Effect(ops[i:i+1]).Grants && (op.Kind != AddRule || !slices.ContainsFunc(removed[op.Group], func(r *Rule) bool { return r.Covers(&op.Rule) })) {
 			return false
 		}

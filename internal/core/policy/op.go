@@ -27,18 +27,24 @@ const (
 	// No table keeps names, so only package names heeds it.
 	Renamed OpKind = 11
 	opName  OpKind = 12 // sets Name for the op that follows
+	// AddEntries and RemoveEntries edit the address list that Group stands for.
+	AddEntries    OpKind = 13
+	RemoveEntries OpKind = 14
+	lastKind             = RemoveEntries
 )
 
 // Op is one edit of a tenant's facts.
 type Op struct {
 	Kind  OpKind
 	VM    VM       // for PutVM; DeleteVM reads only VM.Addr
-	Group id.Group // for AddRule, RemoveRule and ClearIngress
+	Group id.Group // for the ops of rules and of lists
 	Rule  Rule     // for AddBlock and RemoveBlock, what Block.Rule gives
 	// Expires is the deadline that an AddRule gives its rule, even one that the group has already.
 	Expires Time
 	// Name is for a Renamed, and for the PutVM of a new VM.
 	Name NewName
+	// Entries are for AddEntries and RemoveEntries.
+	Entries Networks
 }
 
 // A NewName lets a host that knows a name follow it with no question to a controller.
@@ -63,7 +69,7 @@ func (op *Op) TellsOfQuarantine() (entered, tells bool) {
 // ErrMalformed reports bytes that no encoder of this package wrote.
 var ErrMalformed = errors.New("malformed policy data")
 
-// The sizes of encoded ops, kind included. A PutVM is followed by four bytes for each group, and an opName by its text.
+// The sizes of encoded ops, kind included. A PutVM is followed by four bytes for each group, an opName by its text, and an op of a list by its entries.
 const (
 	versionSize  = 9
 	putVMSize    = 18
@@ -76,6 +82,7 @@ const (
 	deadlineSize = 8
 	renamedSize  = 17
 	nameSize     = 5
+	entriesSize  = 9
 )
 
 // Where some fields begin, from the op's kind.
@@ -129,6 +136,8 @@ func AppendOp(b []byte, op *Op) []byte {
 		b = le.AppendUint64(b, uint64(op.VM.ID))
 	case AddBlock, RemoveBlock:
 		b = appendRule(b, &op.Rule)
+	case AddEntries, RemoveEntries:
+		b = append(le.AppendUint32(le.AppendUint32(b, uint32(op.Group)), uint32(op.Entries.Len())), op.Entries...)
 	default:
 		b = appendRule(le.AppendUint32(b, uint32(op.Group)), &op.Rule)
 		if op.Kind == AddRule && op.Expires != 0 {
@@ -188,6 +197,10 @@ func opSize(b []byte) int {
 		if n = nameSize; len(b) >= n {
 			n += int(le.Uint16(b[n-2:]))
 		}
+	case AddEntries, RemoveEntries:
+		if n = entriesSize; len(b) >= n {
+			n += networkSize * int(le.Uint32(b[n-4:]))
+		}
 	}
 	if n > len(b) {
 		return 0
@@ -196,7 +209,7 @@ func opSize(b []byte) int {
 }
 
 // opCounts counts encoded ops by kind.
-type opCounts [opName + 1]int
+type opCounts [lastKind + 1]int
 
 // countOps checks them too.
 func countOps(b []byte) (counts opCounts, err error) {
@@ -254,7 +267,7 @@ func (d *Decoder) Next() bool {
 }
 
 func (op *Op) decode(b []byte) {
-	op.Expires = 0
+	op.Expires, op.Entries = 0, nil
 	switch op.Kind {
 	case PutVM:
 		op.VM = VM{Addr: Addr(le.Uint32(b)), ID: id.VM(le.Uint64(b[4:])), Host: id.Host(le.Uint32(b[12:])), Groups: op.VM.Groups[:0]}
@@ -270,6 +283,8 @@ func (op *Op) decode(b []byte) {
 		op.VM.ID = id.VM(le.Uint64(b[8:]))
 	case AddBlock, RemoveBlock:
 		op.Group, op.Rule = 0, decodeRule(b)
+	case AddEntries, RemoveEntries:
+		op.Group, op.Rule, op.Entries = id.Group(le.Uint32(b)), Rule{}, Networks(b[entriesSize-1:len(b):len(b)])
 	default:
 		op.Group, op.Rule = id.Group(le.Uint32(b)), decodeRule(b[ruleDirectionAt-1:])
 		if deadline := b[ruleSize-1:]; len(deadline) > 0 {

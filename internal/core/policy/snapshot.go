@@ -22,23 +22,19 @@ func (t *Table) ruleBytes() (size int) {
 	return size
 }
 
-// appendFacts encodes all rules and blocks, and the VMs at some addresses, which it sorts.
+// appendFacts encodes all rules, blocks and lists, and the VMs at some addresses, which it sorts.
 func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
-	type edit struct {
-		version id.Version
-		op      Op
-	}
-	var later []edit
+	var later []versionedOp
 	groups := slices.Sorted(t.Groups())
 	slices.Sort(addrs)
 	add := func(life Span, start, end Op) {
 		if life.From <= t.floor {
 			b = AppendOp(b, &start)
 		} else {
-			later = append(later, edit{life.From, start})
+			later = append(later, versionedOp{life.From, start})
 		}
 		if life.To != id.Forever {
-			later = append(later, edit{life.To, end})
+			later = append(later, versionedOp{life.To, end})
 		}
 	}
 	var buf [packedGroups]id.Group
@@ -61,7 +57,14 @@ func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
 	for block, to := range t.Blocks {
 		add(Span{To: to}, Op{Kind: AddBlock, Rule: block.Rule()}, Op{Kind: RemoveBlock, Rule: block.Rule()})
 	}
-	slices.SortStableFunc(later, func(x, y edit) int { return cmp.Compare(x.version, y.version) })
+	for _, e := range t.listOps() {
+		if e.version == 0 {
+			b = AppendOp(b, &e.op)
+		} else {
+			later = append(later, e)
+		}
+	}
+	slices.SortStableFunc(later, func(x, y versionedOp) int { return cmp.Compare(x.version, y.version) })
 	for _, e := range later {
 		b = AppendChange(b, e.version, e.op)
 	}

@@ -16,6 +16,7 @@ import (
 type Table struct {
 	floor       id.Version
 	blocks      *blockList // nil for most tenants
+	entries     *entries   // likewise
 	deadlines   Deadlines
 	vms         flat.Map[Addr, packedVM]
 	groups      flat.Map[id.Group, group]
@@ -37,7 +38,7 @@ func (t *Table) Floor() id.Version { return t.floor }
 
 // Empty reports whether no fact lives at any version of the window.
 func (t *Table) Empty() bool {
-	if t.Len() > 0 {
+	if t.Len() > 0 || t.hasEntries() {
 		return false
 	}
 	for range t.Blocks {
@@ -63,6 +64,10 @@ func (t *Table) Apply(v id.Version, op *Op) {
 		t.clearIngress(v, op.Group)
 	case AddBlock, RemoveBlock:
 		t.setBlock(v, op.Rule.Block(), op.Kind == AddBlock)
+	case AddEntries:
+		t.addEntries(v, op.Group, op.Entries)
+	case RemoveEntries:
+		t.removeEntries(v, op.Group, op.Entries)
 	}
 	t.deadlines.Follow(op)
 }
@@ -74,13 +79,15 @@ func (t *Table) Advance(floor id.Version, ended func(*VM)) {
 	t.advanceVMs(ended)
 	t.advanceRules()
 	t.advanceBlocks()
+	t.advanceEntries()
 }
 
 // Clone returns a copy that later edits of either leave alone.
 func (t *Table) Clone() *Table {
 	c := &Table{
 		floor: t.floor, vms: t.vms.Clone(), groups: t.groups.Clone(), vmChanges: t.vmChanges.clone(), ruleChanges: t.ruleChanges.clone(),
-		aliased: t.aliased.clone(), sweepAt: t.sweepAt, wide: t.wide.clone(), blocks: t.blocks.clone(), deadlines: t.deadlines.clone(),
+		aliased: t.aliased.clone(), sweepAt: t.sweepAt, wide: t.wide.clone(), blocks: t.blocks.clone(), entries: t.entries.clone(),
+		deadlines: t.deadlines.clone(),
 	}
 	for _, g := range c.groups.All() {
 		g.rules = slices.Clone(g.rules)
@@ -107,7 +114,7 @@ func (t *Table) Effect(ops []Op) Effect {
 			continue
 		}
 		if op.Kind != PutVM {
-			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock || op.Kind == Renamed && !op.deletesGroup()
+			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock || op.Kind == AddEntries || op.Kind == Renamed && !op.deletesGroup()
 			e.Grants, e.Revokes = e.Grants || grants, e.Revokes || !grants
 			continue
 		}

@@ -88,11 +88,16 @@ func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 	}
 	// Each side is allowed from its version on.
 	egress, ingress := id.Forever, id.Forever
+	var room [MostLists]entryLife
+	var listed []entryLife
 	if fromVM == 0 {
 		from, egress = binding{}, 0
+		if !f.Masqueraded {
+			listed = t.entriesOf(room[:0], f.From.Addr)
+		}
 	}
 	if toVM == 0 {
-		to, ingress = binding{}, 0
+		to, ingress, listed = binding{}, 0, t.entriesOf(room[:0], f.To.Addr)
 	}
 	for reached := id.Forever; reached > s.floor; reached = max(egress, ingress) {
 		s.rewind(&from, reached)
@@ -100,10 +105,10 @@ func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 		var stuck bool
 		denial := NoEgressRule
 		if reached == egress {
-			egress = s.extend(reached, Egress, &from, &to, f.To.Addr)
+			egress = s.extend(reached, Egress, &from, &to, f.To.Addr, listed)
 			stuck = egress == reached
 		} else {
-			ingress = s.extend(reached, Ingress, &to, &from, f.From.Addr)
+			ingress = s.extend(reached, Ingress, &to, &from, f.From.Addr, listed)
 			stuck, denial = ingress == reached, NoIngressRule
 		}
 		switch {
@@ -138,16 +143,24 @@ func (s *sweep) rewind(b *binding, before id.Version) {
 }
 
 // extend returns a version from which own's rules allow the flow, up to reached. It is reached if the version before that denies it.
-func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peerAddr Addr) id.Version {
+// listed has the entries that hold an outside peer.
+func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peerAddr Addr, listed []entryLife) id.Version {
 	var ownBuf, peerBuf [packedGroups]id.Group
 	var joined id.Version
 	peerGroups, atHead := s.unpack(0, &peer.vm, &peerBuf).Groups, reached == id.Forever
+	var outside outsideForm
+	if len(listed) > 0 {
+		outside.read(listed, reached)
+		peerGroups, s.effort = outside.groups[:outside.len], s.effort+len(listed)
+	}
 	// A rule that still lives has given all that it can, until either end has other groups.
 	newForms := atHead || reached <= s.formsSince[d]
-	s.formsSince[d] = max(own.since(), peer.since())
+	s.formsSince[d] = max(own.since(), peer.since(), outside.since)
 	try := func(p *packedRule, from id.Version) {
 		if r := p.unpack(); r.Matches(d, s.proto, s.port, peerAddr, peerGroups) && (!s.masqueraded || r.AdmitsAnyone()) {
-			if r.Peer != 0 {
+			if r.Peer != 0 && outside.len > 0 {
+				from = max(from, outside.joined[slices.Index(peerGroups, r.Peer)])
+			} else if r.Peer != 0 {
 				from = max(from, peer.joined(slices.Index(peerGroups, r.Peer)))
 			}
 			reached = min(reached, max(from, joined))

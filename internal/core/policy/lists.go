@@ -1,0 +1,256 @@
+package policy
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// An address list is a group whose members are outside addresses. So a rule names one as its Peer, and its id is drawn with those of groups.
+// It never holds a VM's end of a flow, nor a masqueraded caller, whose address says nothing of it.
+
+// MostLists is how many lists may hold one address at one version. The kernel filter has room for a few more groups at an end.
+const MostLists = 12
+
+// MostListTurns is the ListTurns from which a window takes no more entries. Each can add a step to a verdict.
+const MostListTurns = 128
+
+// ListOps returns the ops that take a list from some networks to others.
+func ListOps(list id.Group, was, is Networks) (ops []Op) {
+	was, is = was.Outermost(), is.Outermost()
+	if gone := was.Without(is); len(gone) > 0 {
+		ops = append(ops, Op{Kind: RemoveEntries, Group: list, Entries: gone})
+	}
+	if added := is.Without(was); len(added) > 0 {
+		ops = append(ops, Op{Kind: AddEntries, Group: list, Entries: added})
+	}
+	return ops
+}
+
+// EditsList reports whether the op is an AddEntries or a RemoveEntries.
+func (op *Op) EditsList() bool { return op.Kind == AddEntries || op.Kind == RemoveEntries }
+
+// Edits counts the facts that ops start or end.
+func Edits(ops []Op) (n int) {
+	for i := range ops {
+		n += ops[i].Edits()
+	}
+	return n
+}
+
+// Edits counts the facts that the op starts or ends.
+func (op *Op) Edits() int { return max(1, op.Entries.Len()) }
+
+// entryLife is one life of a network in a list.
+type entryLife struct {
+	key  uint64 // of the network
+	list id.Group
+	Span
+}
+
+func (e *entryLife) network() Prefix { return Prefix{Addr(e.key >> 8), uint8(e.key)} }
+
+func (e *entryLife) before(key uint64, list id.Group) bool {
+	return e.key < key || e.key == key && e.list < list
+}
+
+// entries holds all of a window's lists together, so that one search finds those of an address.
+type entries struct {
+	// lives are in order of their networks and lists, and then newest first. The floor may have ended some.
+	lives []entryLife
+	// lengths has a bit for the length of each one's prefix, and none ends before firstEnd.
+	lengths  uint64
+	firstEnd id.Version
+	// turns are the versions above the floor at which lives start.
+	turns []id.Version
+}
+
+// seek returns the first place, from one on, whose life is not before a network of a list. It is quick when that is near.
+func (l *entries) seek(from int, key uint64, list id.Group) int {
+	step := 1
+	for ; from+step <= len(l.lives) && l.lives[from+step-1].before(key, list); step *= 2 {
+		from += step
+	}
+	for ; step > 0; step /= 2 {
+		if from+step <= len(l.lives) && l.lives[from+step-1].before(key, list) {
+			from += step
+		}
+	}
+	return from
+}
+
+func (l *entries) livesAt(i int, key uint64, list id.Group) bool {
+	return i < len(l.lives) && l.lives[i].key == key && l.lives[i].list == list && l.lives[i].To == id.Forever
+}
+
+func (t *Table) addEntries(v id.Version, list id.Group, networks Networks) {
+	if t.entries == nil {
+		t.entries = &entries{firstEnd: id.Forever}
+	}
+	type insertion struct {
+		at  int
+		key uint64
+	}
+	l, at, added := t.entries, 0, make([]insertion, 0, networks.Len())
+	for p := range networks.All {
+		if at = l.seek(at, p.key(), list); !l.livesAt(at, p.key(), list) {
+			added, l.lengths = append(added, insertion{at, p.key()}), l.lengths|1<<p.Bits
+		}
+	}
+	end := len(l.lives)
+	l.lives = slices.Grow(l.lives, len(added))[:end+len(added)]
+	for i, a := range slices.Backward(added) {
+		copy(l.lives[a.at+i+1:], l.lives[a.at:end])
+		l.lives[a.at+i], end = entryLife{a.key, list, Span{v, id.Forever}}, a.at
+	}
+	if len(added) > 0 && v > t.floor && !slices.Contains(l.turns, v) {
+		l.turns = append(l.turns, v)
+	}
+}
+
+func (t *Table) removeEntries(v id.Version, list id.Group, networks Networks) {
+	l, at := t.entries, 0
+	if l == nil {
+		return
+	}
+	for p := range networks.All {
+		if at = l.seek(at, p.key(), list); l.livesAt(at, p.key(), list) {
+			l.lives[at].To, l.firstEnd = v, min(l.firstEnd, v)
+		}
+	}
+}
+
+func (t *Table) advanceEntries() {
+	l := t.entries
+	if l == nil {
+		return
+	}
+	l.turns = slices.DeleteFunc(l.turns, func(v id.Version) bool { return v <= t.floor })
+	if l.firstEnd > t.floor {
+		return
+	}
+	kept := l.lives[:0]
+	l.lengths, l.firstEnd = 0, id.Forever
+	for _, e := range l.lives {
+		if e.To > t.floor {
+			kept, l.lengths, l.firstEnd = append(kept, e), l.lengths|1<<uint8(e.key), min(l.firstEnd, e.To)
+		}
+	}
+	switch l.lives = kept; {
+	case len(kept) == 0:
+		t.entries = nil
+	case len(kept) < cap(kept)/4:
+		l.lives = slices.Clone(kept)
+	}
+}
+
+func (l *entries) clone() *entries {
+	if l == nil {
+		return nil
+	}
+	return &entries{slices.Clone(l.lives), l.lengths, l.firstEnd, slices.Clone(l.turns)}
+}
+
+func (t *Table) hasEntries() bool {
+	return t.entries != nil && slices.ContainsFunc(t.entries.lives, func(e entryLife) bool { return e.To > t.floor })
+}
+
+// ListTurns is how many versions after the floor added entries to lists.
+func (t *Table) ListTurns() int {
+	if t.entries == nil {
+		return 0
+	}
+	return len(t.entries.turns)
+}
+
+type versionedOp struct {
+	version id.Version
+	op      Op
+}
+
+// listOps returns the ops that rebuild the lists, by version. Those at the floor have version zero.
+func (t *Table) listOps() (ops []versionedOp) {
+	if t.entries == nil {
+		return nil
+	}
+	type batch struct {
+		version id.Version
+		kind    OpKind
+		list    id.Group
+	}
+	places := map[batch]int{}
+	add := func(b batch, p Prefix) {
+		i, known := places[b]
+		if !known {
+			i, places[b], ops = len(ops), len(ops), append(ops, versionedOp{b.version, Op{Kind: b.kind, Group: b.list}})
+		}
+		ops[i].op.Entries = ops[i].op.Entries.with(p)
+	}
+	for _, e := range t.entries.lives {
+		if e.To <= max(e.From, t.floor) {
+			continue
+		}
+		if e.From <= t.floor {
+			e.From = 0
+		}
+		if add(batch{e.From, AddEntries, e.list}, e.network()); e.To != id.Forever {
+			add(batch{e.To, RemoveEntries, e.list}, e.network())
+		}
+	}
+	slices.SortFunc(ops, func(a, b versionedOp) int { // An entry's life may end at the version at which its next starts.
+		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(b.op.Kind, a.op.Kind), cmp.Compare(a.op.Group, b.op.Group))
+	})
+	return ops
+}
+
+// entriesOf appends the lives that hold an address at some version of the window.
+func (t *Table) entriesOf(lives []entryLife, a Addr) []entryLife {
+	l := t.entries
+	if l == nil {
+		return lives
+	}
+	at := 0 // A narrower network comes later.
+	for lengths := l.lengths; lengths != 0; lengths &= lengths - 1 {
+		key := a.Network(uint8(bits.TrailingZeros64(lengths))).key()
+		for at = l.seek(at, key, 0); at < len(l.lives) && l.lives[at].key == key; at++ {
+			if l.lives[at].To > t.floor {
+				lives = append(lives, l.lives[at])
+			}
+		}
+	}
+	return lives
+}
+
+// outsideForm is the groups of an outside end just before some version.
+type outsideForm struct {
+	groups [MostLists]id.Group
+	// joined has a version from which the end has been in each group.
+	joined [MostLists]id.Version
+	len    int
+	// since is when the end last joined or left one.
+	since id.Version
+}
+
+func (f *outsideForm) read(lives []entryLife, before id.Version) {
+	for _, e := range lives {
+		switch {
+		case e.From >= before:
+		case e.To < before:
+			f.since = max(f.since, e.To)
+		default:
+			f.join(e.list, e.From)
+		}
+	}
+}
+
+func (f *outsideForm) join(g id.Group, from id.Version) {
+	f.since = max(f.since, from)
+	if i := slices.Index(f.groups[:f.len], g); i >= 0 {
+		f.joined[i] = min(f.joined[i], from)
+	} else if f.len < len(f.groups) {
+		f.groups[f.len], f.joined[f.len] = g, from
+		f.len++
+	}
+}
