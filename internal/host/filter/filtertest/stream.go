@@ -204,6 +204,9 @@ func (s *stream) update() string {
 	if s.rng.IntN(6) == 0 {
 		s.reblock()
 	}
+	if s.rng.IntN(4) == 0 {
+		s.relist()
+	}
 	hosts := pick(s.rng, s.hosts(), s.hosts(), s.hosts()[:1], s.hosts()[1:])
 	s.raiseFloor(s.head()-id.Version(pick(s.rng, 0, 0, 1, 3)), hosts...)
 	return fmt.Sprintf("the windows are %d to %d and %d to %d; the last change is %+v", s.h1.floor, s.h1.head, s.h2.floor, s.h2.head, s.log[s.head()-1].ops)

@@ -44,6 +44,7 @@ type world struct {
 	log    []change // log[v-1] is version v
 	vms    uint32
 	ports  uint16
+	lists  map[id.Group]policy.Networks // red's, at the head
 
 	mu        sync.Mutex
 	tags      uint64
@@ -75,7 +76,7 @@ type guest struct {
 
 // newWorld starts two hosts with empty tenants and a long lease.
 func newWorld(t *testing.T, newNetwork NewNetwork) *world {
-	w := &world{t: t, ports: 40000, news: make(chan struct{}), arrived: map[uint64]arrival{}, forbidden: map[uint64]string{}}
+	w := &world{t: t, ports: 40000, lists: map[id.Group]policy.Networks{}, news: make(chan struct{}), arrived: map[uint64]arrival{}, forbidden: map[uint64]string{}}
 	w.net = newNetwork(t, w.receiver(0))
 	w.h1, w.h2 = &host{id: 0xf0000001}, &host{id: 2}
 	for _, h := range w.hosts() {

@@ -150,6 +150,29 @@ func timed(tb testing.TB, do func() error) time.Duration {
 
 func reportMillis(b *testing.B, unit string, d time.Duration) { b.ReportMetric(d.Seconds()*1000, unit) }
 
+// BenchmarkListSwap replaces all of a list's 10,000 entries. Other tenants' updates wait only for the Apply.
+func BenchmarkListSwap(b *testing.B) {
+	c, h := newCrowd(), newTestNetwork(b, nil).addHost(1)
+	must(b, h.Apply(c.snapshot(b, 2)))
+	var was policy.Networks
+	var staging, applying []time.Duration
+	for b.Loop() {
+		var networks []policy.Prefix
+		for _, op := range c.blocks(10_000) {
+			networks = append(networks, op.Rule.CIDR.Addr.Network(max(op.Rule.CIDR.Bits, 20)))
+		}
+		is := policy.NetworksOf(networks...)
+		u := c.step(policy.ListOps(large+1, was, is)...)
+		staging = append(staging, timed(b, func() error { h.instance.tables.Stage(u.Edits[0]); return nil }))
+		applying, was = append(applying, timed(b, func() error { return h.Filter.Apply(u) })), is
+	}
+	slices.Sort(staging)
+	slices.Sort(applying)
+	reportMillis(b, "stage-p50-ms", staging[len(staging)/2])
+	reportMillis(b, "apply-p50-ms", applying[len(applying)/2])
+	reportMillis(b, "apply-max-ms", applying[len(applying)-1])
+}
+
 // BenchmarkEdit times Apply with the crowd resident.
 func BenchmarkEdit(b *testing.B) {
 	c, h := newCrowd(), newTestNetwork(b, nil).addHost(1)

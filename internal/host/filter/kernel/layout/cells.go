@@ -54,13 +54,15 @@ const (
 	BlocksKey     // by BlockShelf: a tree of blocks, each from version zero
 	BlockKindsKey // a fact: the BlockKind of every shelf that has had a block
 	DeadlinesKey  // by group: Bytes, as policy.Deadlines.Encode writes them
+	EntriesKey    // by EntryShelf: a tree of the lists' entries, each of which has its list as its one group
+	EntryKindsKey // a fact: the EntryKind of every shelf that has had an entry
 )
 
 // The kinds of record in the fleet's store. All but the trees are facts.
 const (
 	HeadKey          Key = (iota + 32) << 32 // the epoch and the head
 	SecretsKey                               // one, so that the fact is present, and then policy.Secrets
-	TenantKey                                // by tenant: its StoreRef, its floor, a checkpoint and its kinds of block
+	TenantKey                                // by tenant: its StoreRef, its floor, a checkpoint, and its kinds of block and of entry
 	LocalKey                                 // by address of a VM on this host: its tenant and, if that is a floating address, its own
 	RouteKey                                 // by host: its tunnel's address and port, its NAT address and RestsFor
 	TunnelAddrKey                            // by address: how many routes have it, and how many masquerade as it
@@ -94,7 +96,7 @@ type Bytes struct {
 	Len uint64
 }
 
-// BlockShelf picks the tree of one direction's blocks on a policy.Block.Shelf. No shelf's address uses its last byte.
+// BlockShelf picks the tree of one direction's blocks on a policy.Prefix.Shelf. No shelf's address uses its last byte.
 func BlockShelf(d policy.Direction, shelf policy.Prefix) Key {
 	return BlocksKey | Key(shelf.Addr) | Key(shelf.Bits)<<2 | Key(d)
 }
@@ -102,8 +104,14 @@ func BlockShelf(d policy.Direction, shelf policy.Prefix) Key {
 // BlockKind is a bit for all the shelves of one direction and size, so that the program looks only where the tenant has blocks.
 func BlockKind(d policy.Direction, shelfBits uint8) uint64 { return 1 << (shelfBits + uint8(d)) }
 
-// BlockKindsAt is the place of those bits in a tenant's fact.
-const BlockKindsAt = 4
+// EntryShelf picks the tree of all the lists' entries on a shelf.
+func EntryShelf(shelf policy.Prefix) Key { return EntriesKey | Key(shelf.Addr) | Key(shelf.Bits) }
+
+// EntryKind is to entries what BlockKind is to blocks.
+func EntryKind(shelfBits uint8) uint64 { return 1 << shelfBits }
+
+// The places of those bits in a tenant's fact.
+const BlockKindsAt, EntryKindsAt = 4, 5
 
 // Binding is one form of the VM at an address.
 type Binding struct {
@@ -158,6 +166,8 @@ type Checkpoint struct {
 }
 
 const MostGroups = len(Binding{}.Groups) + len(MoreGroups{})
+
+var _ [MostGroups - policy.MostLists]struct{}
 
 func (s Span) Join(t Span) Span { return Span{min(s.First, t.First), max(s.Last, t.Last)} }
 

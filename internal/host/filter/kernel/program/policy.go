@@ -161,6 +161,8 @@ type query struct {
 	peer            form
 	reached, joined id.Version
 	effort, limit   uint64
+	// entryKinds are the tenant's.
+	entryKinds uint64
 }
 
 // search lowers the query's reached to the start of each rule of a tree that matches just before it.

@@ -45,6 +45,7 @@ func (p *program) judge() *uint64 {
 	return p.function("judge", func() {
 		tenant := p.tenantFact()
 		q, floor, blockKinds := &p.query, p.firstUnjudged(tenant), p.Var(&tenant.Values[layout.BlockKindsAt])
+		p.Set(&q.entryKinds, &tenant.Values[layout.EntryKindsAt])
 		p.Set(&q.service, or(shl(&p.flow.proto, 16), &p.flow.service))
 		p.Set(&q.effort, 0)
 		p.checkBlocks(blockKinds)
@@ -129,6 +130,7 @@ func (p *program) extend(side, floor *uint64, rules layout.Key, own, peer *form,
 	q := &p.query
 	p.askAbout(peerEnd)
 	bpf.Copy(p.Builder, &q.peer, peer)
+	p.If(all(eq(&peerEnd.vm, 0), eq(&p.flow.masqueraded, 0)), p.joinLists)
 	p.Loop(len(own.groups), func(i *uint64) {
 		group := p.Var(bpf.Element(p.Builder, own.groups[:], i))
 		p.If(either(eq(group, 0), le(&q.reached, floor)), p.Break)

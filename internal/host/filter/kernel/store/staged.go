@@ -63,23 +63,32 @@ func listsOf(ops []byte) ruleLists {
 	lists := ruleLists{}
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
-		op := &d.Op
-		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM || op.Kind == policy.Renamed {
-			continue
+		switch op := &d.Op; op.Kind {
+		case policy.PutVM, policy.DeleteVM, policy.Renamed:
+		case policy.AddEntries, policy.RemoveEntries:
+			for entry := range op.Entries.All {
+				lists.of(layout.EntryShelf(entry.Shelf())).note(d.Version, op.Kind, entryBox(op.Group, entry))
+			}
+		default:
+			lists.of(treeOf(op)).note(d.Version, op.Kind, ruleBox(&op.Rule))
 		}
-		k := treeOf(op)
-		if lists[k] == nil {
-			lists[k] = new(ruleList)
-		}
-		lists[k].note(d.Version, op)
 	}
 	return lists
+}
+
+func (lists ruleLists) of(k layout.Key) *ruleList {
+	l := lists[k]
+	if l == nil {
+		l = new(ruleList)
+		lists[k] = l
+	}
+	return l
 }
 
 func treeOf(op *policy.Op) layout.Key {
 	switch {
 	case op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock:
-		return layout.BlockShelf(op.Rule.Direction, op.Rule.Block().Shelf())
+		return layout.BlockShelf(op.Rule.Direction, op.Rule.CIDR.Shelf())
 	case op.Rule.Direction == policy.Egress:
 		return layout.EgressKey | layout.Key(op.Group)
 	}

@@ -199,7 +199,7 @@ func (s *store) needs(k layout.Key, n uint32) bool {
 		return !b.Ended() || b.From > s.floor
 	case layout.PoolsKey, layout.FloatingPoolsKey, layout.ReservedKey, layout.ClosedKey, layout.ResolversKey:
 		return true // The program drops a packet that finds one of these missing, even if it was empty.
-	case layout.IngressKey, layout.EgressKey, layout.BlocksKey:
+	case layout.IngressKey, layout.EgressKey, layout.BlocksKey, layout.EntriesKey:
 		return at[layout.Node](s, n).To > s.floor
 	case layout.FloatingKey:
 		b := s.find(layout.BindingKey | layout.Key(uint32(k)))

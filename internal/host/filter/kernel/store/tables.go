@@ -318,7 +318,8 @@ func (t *Tables) editTenant(e policy.Edit) error {
 	tenant.update = t.fleet.update
 	err := errors.Join(tenant.edit(e.Ops, e.Floor), t.publish(tenant.store))
 	settled := tenant.checkpoint()
-	err = errors.Join(err, t.fleet.setFact(layout.TenantKey|layout.Key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor), settled.Update, uint64(settled.Version), tenant.blockKinds()))
+	err = errors.Join(err, t.fleet.setFact(layout.TenantKey|layout.Key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor), settled.Update, uint64(settled.Version),
+		tenant.fact(layout.BlockKindsKey)[0], tenant.fact(layout.EntryKindsKey)[0]))
 	t.noteDeadlines(tenant)
 	for _, a := range tenant.moved {
 		if b, _ := tenant.binding(a); b.On(tenant.host) {

@@ -57,7 +57,7 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 	t.floor = max(t.floor, floor)
 	lists := t.trees(ops)
 	var retimed []id.Group
-	var blockKinds uint64
+	var blockKinds, entryKinds uint64
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		op := &d.Op
@@ -65,7 +65,10 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 			t.newest, t.turns = d.Version, t.turns-1
 		}
 		if op.Kind == policy.AddBlock {
-			blockKinds |= layout.BlockKind(op.Rule.Direction, op.Rule.Block().Shelf().Bits)
+			blockKinds |= layout.BlockKind(op.Rule.Direction, op.Rule.CIDR.Shelf().Bits)
+		}
+		for entry := range op.Entries.All {
+			entryKinds |= layout.EntryKind(entry.Shelf().Bits)
 		}
 		if t.deadlines.Follow(op) {
 			retimed = append(retimed, op.Group)
@@ -80,17 +83,15 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 			}
 		}
 	}
-	return errors.Join(t.putTrees(lists), t.addBlockKinds(blockKinds), t.saveDeadlines(retimed))
+	return errors.Join(t.putTrees(lists), t.addKinds(layout.BlockKindsKey, blockKinds), t.addKinds(layout.EntryKindsKey, entryKinds), t.saveDeadlines(retimed))
 }
 
-func (t *tenant) addBlockKinds(kinds uint64) error {
-	if kinds == 0 || kinds&^t.blockKinds() == 0 {
+func (t *tenant) addKinds(k layout.Key, kinds uint64) error {
+	if kinds == 0 || kinds&^t.fact(k)[0] == 0 {
 		return nil
 	}
-	return t.setFact(layout.BlockKindsKey, kinds|t.blockKinds())
+	return t.setFact(k, kinds|t.fact(k)[0])
 }
-
-func (t *tenant) blockKinds() uint64 { return t.fact(layout.BlockKindsKey)[0] }
 
 func (t *tenant) putTrees(lists ruleLists) error {
 	cells := 0

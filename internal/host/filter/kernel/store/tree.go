@@ -46,6 +46,12 @@ func ruleBox(r *policy.Rule) layout.Box {
 	return b
 }
 
+func entryBox(list id.Group, entry policy.Prefix) layout.Box {
+	b := rangeBox(entry.Addr, entry.Last())
+	b.Groups = layout.Span{First: uint32(list), Last: uint32(list)}
+	return b
+}
+
 // boxes returns what a tree holds.
 func (s *store) boxes(k layout.Key) (boxes []layout.Box) {
 	if root := s.find(k); root != 0 {
@@ -131,20 +137,21 @@ type ruleList struct {
 }
 
 type ruleEdit struct {
-	rule    layout.Box // a ruleBox
+	rule    layout.Box // a ruleBox or an entryBox
 	version id.Version
 	kind    policy.OpKind
 }
 
-func (l *ruleList) note(v id.Version, op *policy.Op) {
-	kind := op.Kind
+func (l *ruleList) note(v id.Version, kind policy.OpKind, rule layout.Box) {
 	switch kind {
 	case policy.AddBlock: // It counts for the whole window.
 		kind, v = policy.AddRule, 0
-	case policy.RemoveBlock:
+	case policy.AddEntries:
+		kind = policy.AddRule
+	case policy.RemoveBlock, policy.RemoveEntries:
 		kind = policy.RemoveRule
 	}
-	l.edits = append(l.edits, ruleEdit{ruleBox(&op.Rule), v, kind})
+	l.edits = append(l.edits, ruleEdit{rule, v, kind})
 	if kind == policy.AddRule {
 		l.adds++
 	}
