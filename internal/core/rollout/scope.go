@@ -183,6 +183,10 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 		l.scoper.all = true // A block is of every VM, and any VM may use a name.
 		return
 	}
+	if op.EditsList() {
+		l.concernUsers(w, op.Group)
+		return
+	}
 	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {
 		g := w.groups.Get(op.Group)
 		l.scoper.addGroup(g)
@@ -204,6 +208,18 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 		l.concernMemberships(w, was.Groups, is.Groups)
 	} else {
 		l.scoper.all = true // every host checks bindings
+	}
+}
+
+// concernUsers adds the hosts of the groups whose rules name an address list. A list holds no VM, so no other host judges by it.
+func (l *Ledger) concernUsers(w *window, list id.Group) {
+	if peer := w.groups.Get(list); peer != nil {
+		l.scoper.addAdmitting(w, peer)
+	}
+	for _, g := range w.groups.All() {
+		if slices.ContainsFunc((*g).egress, func(r policy.Rule) bool { return r.Peer == list }) {
+			l.scoper.addGroup(*g)
+		}
 	}
 }
 

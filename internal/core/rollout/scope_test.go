@@ -17,6 +17,7 @@ const (
 	hosts, addrs, groups               = 24, 16, 10
 	firstAddr, outsideAddr policy.Addr = 10 << 24, 203 << 24
 	deadline               policy.Time = 100
+	firstList              id.Group    = groups + 1
 )
 
 // facts are one tenant's at the newest version, kept apart from the ledger.
@@ -25,6 +26,7 @@ type facts struct {
 	hosts int
 	vms   map[policy.Addr]policy.VM
 	rules []policy.Op
+	lists [2]policy.Networks
 }
 
 func (f *facts) group() id.Group   { return id.Group(1 + f.IntN(groups)) }
@@ -33,7 +35,7 @@ func (f *facts) addr() policy.Addr { return firstAddr + policy.Addr(f.IntN(addrs
 func (f *facts) rule() policy.Rule {
 	port := uint16(80 + f.IntN(2))
 	r := policy.Rule{Direction: policy.Ingress + policy.Direction(f.IntN(2)), Proto: policy.UDP, Lo: port, Hi: port}
-	switch f.IntN(8) {
+	switch f.IntN(10) {
 	case 0:
 		return everywhere
 	case 1:
@@ -43,10 +45,20 @@ func (f *facts) rule() policy.Rule {
 	case 3:
 		r.CIDR = policy.Prefix{Addr: outsideAddr, Bits: 8}
 	case 4: // every address
+	case 5, 6:
+		r.Peer = firstList + id.Group(f.IntN(len(f.lists)))
 	default:
 		r.Peer = f.group()
 	}
 	return r
+}
+
+// swap draws a list's next networks, and takes them in.
+func (f *facts) swap() []policy.Op {
+	i := f.IntN(len(f.lists))
+	was := f.lists[i]
+	f.lists[i] = policy.NetworksOf((outsideAddr + policy.Addr(f.IntN(4))).Network(uint8(30+f.IntN(3))), f.addr().Network(32))
+	return policy.ListOps(firstList+id.Group(i), was, f.lists[i])
 }
 
 // edit draws an op, and takes it in.
@@ -114,6 +126,9 @@ func (f *facts) judgementsAt(now policy.Time) map[judgement]bool {
 			table.Apply(1, &f.rules[i])
 		}
 	}
+	for i, networks := range f.lists {
+		table.Apply(1, &policy.Op{Kind: policy.AddEntries, Group: firstList + id.Group(i), Entries: networks})
+	}
 	table.Advance(1, func(*policy.VM) {})
 	for _, from := range ends {
 		if floating := table.Floating(from.Addr); floating != 0 {
@@ -148,6 +163,9 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 			ops := make([]policy.Op, 1+f.IntN(2)*f.IntN(3))
 			for i := range ops {
 				ops[i] = f.edit()
+			}
+			if f.IntN(4) == 0 {
+				ops = slices.Concat(ops, f.swap())
 			}
 			l.Next()
 			l.Change(tenant, ops)

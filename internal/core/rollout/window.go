@@ -134,8 +134,8 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 			}
 		}
 	}
-	w.addPending(pending{Version: l.version, DateMS: l.dateMS, Effect: effect, Edits: len(ops), scope: l.scoper.end()})
-	w.edits += len(ops)
+	w.addPending(pending{Version: l.version, DateMS: l.dateMS, Effect: effect, Edits: policy.Edits(ops), scope: l.scoper.end()})
+	w.edits += policy.Edits(ops)
 	w.appendFacts(l.version, ops)
 	l.rolling[t] = w
 	// With no revocation in the way, the floor moves with a grant. That ends no binding.
