@@ -237,7 +237,7 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
 				rules := editRules(old, e)
 				did.grants = did.grants || len(rules) != len(old) && e.Opens()
-				did.repeats = did.repeats || len(rules) == len(old) || h.tenantCutOff(k) && e.Group != record.Blocks
+				did.repeats = did.repeats || len(rules) == len(old) || h.tenantCutOff(k) && e.Group != record.Blocks && !e.Group.IsList()
 				did.noteNewEnd(old, e)
 				return rules
 			})

@@ -104,7 +104,15 @@ func (v *view) leave(f *flow, k step) (got leave, next step) {
 			rules, changes := v.rules(g, k)
 			next = min(next, changes)
 			for _, r := range rules {
-				if r.Egress == egress && covers(r, f) && names(r, peer, peerGroups) {
+				if r.Egress != egress || !covers(r, f) {
+					continue
+				}
+				named := names(r, peer, peerGroups)
+				if r.PeerGroup.IsList() {
+					named, changes = v.listed(r.PeerGroup, peer, k)
+					next = min(next, changes)
+				}
+				if named {
 					best = max(best, v.leaveBy(r))
 				}
 				if best == byRule {

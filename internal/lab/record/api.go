@@ -85,6 +85,9 @@ func (e Edit) String() string {
 	if e.Group == Blocks {
 		return fmt.Sprintf("%s [%v]", map[Op]string{AddRule: "block", RemoveRule: "unblock"}[e.Op], e.Rule)
 	}
+	if e.Group.IsList() {
+		return fmt.Sprintf("%s %v in list %d", map[Op]string{AddRule: "put", RemoveRule: "end"}[e.Op], e.Rule.CIDR, e.Group&^Lists)
+	}
 	switch e.Op {
 	case AddRule:
 		return fmt.Sprintf("add rule [%v] to group %d", e.Rule, e.Group)
