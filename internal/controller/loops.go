@@ -57,7 +57,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 			reads.Go(func() { c.confirm(ctx, out.Read) })
 		}
 		timer.Reset(out.Again.Sub(c.Now()))
-		if out.Lead != nil || out.ToLeader != nil {
+		if out.Lead != nil || out.ToLeader != nil || len(out.Propose) > 0 {
 			time.Sleep(timing.Step) // under load, messages and commands then grow, and their number does not
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // recentProposals are what this controller has lately proposed for hosts. A change of leader may have lost any of them,
-// and a host would repeat its report only with its next renewal, while a client waits for that VM. A second copy does nothing.
+// and a host would repeat its report only after a back-off, while a client waits for that VM. A second copy does nothing.
 type recentProposals struct {
 	to    func(command []byte) error
 	now   time.Time

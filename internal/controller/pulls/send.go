@@ -133,7 +133,7 @@ func (s *Server) newAnswer(now time.Time, t, job *transfer) *answer {
 		copies = s.racks.plan(now, t, copies)
 		s.mu.Unlock()
 	}
-	a := &answer{name: s.cfg.Salts[Urgent] + job.number, own: len(chunks[0]) + len(p.Update.Edits)}
+	a := &answer{name: s.cfg.Salts[Urgent] + job.number, own: len(chunks[0]) + len(p.Update.Edits) + len(p.Update.Amendment)}
 	a.chunks = slices.Insert(chunks, 0, wire.AppendCopies(nil, copies))
 	size := 0
 	for _, chunk := range a.chunks {

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -177,7 +175,7 @@ func TestWarmPullsGoFirstAndSmallOnesBeforeLarge(t *testing.T) {
 func TestColdAnswersLeaveMemoryForWarmOnes(t *testing.T) {
 	const size, hosts, warm = memory / 32, 20, 100
 	r := newRig(0)
-	r.answer.VMs = []vm.Spec{{UserData: strings.Repeat("x", size)}}
+	r.answer.Update.Amendment = make([]byte, size)
 	for h := range id.Host(hosts) {
 		r.ask(h+1, true, 1, wire.Span{End: 1})
 	}
@@ -262,7 +260,7 @@ func TestOnlyAShortQueueTakesAPullThatWaitsElsewhere(t *testing.T) {
 func TestChangesWaitForNoSnapshot(t *testing.T) {
 	const behind = 1000
 	r := newRig(0)
-	r.trip, r.answer.VMs = timing.Beat, []vm.Spec{{UserData: strings.Repeat("x", memory/32)}}
+	r.trip, r.answer.Update.Amendment = timing.Beat, make([]byte, memory/32)
 	for h := range id.Host(40) {
 		r.ask(h+1, false, 1, fullWindow)
 	}

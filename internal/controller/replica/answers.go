@@ -103,9 +103,6 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if k.host.Session(q.Returns, q.token) == nil {
 		u.Answer.Returned = q.Returns
 	}
-	if q.reported {
-		u.Answer.Reported = len(q.Reports) + len(q.Disks) + len(q.Snapshots)
-	}
 	if q.from.relay != 0 {
 		// Witnesses vouch for a host while it pulls, but not for one that is on its way to a fence: they would add a lease to the wait.
 		holdsBarrier := l.replica.orders.Load().prompt && l.rounds.owes(slot)

@@ -67,7 +67,8 @@ func TestNothingIsShownBeforeItsRelease(t *testing.T) {
 		}
 		for _, pull := range []wire.Pull{{}, {Epoch: 1, Head: 1, VMs: true}} {
 			answer, err := s.Pull(s.now, host, key, &pull)
-			if err != nil || answer.Update.To != v || slices.ContainsFunc(answer.Disks, deleting) != (v > before) {
+			var told vm.Amendment
+			if err != nil || answer.Update.To != v || wire.Unmarshal(answer.Update.Amendment, &told) != nil || slices.ContainsFunc(told.Disks, deleting) != (v > before) {
 				t.Errorf("with version %d released, a host gets %+v, %v", v, answer, err)
 			}
 		}

@@ -63,6 +63,8 @@ type news struct {
 	// copies has the hosts whose profiles have changed, or that were removed.
 	copies   []*hostCopy
 	barriers []barrier
+	// reporters are the hosts whose reports were logged.
+	reporters []id.Host
 	// These are the slots of hosts that no barrier waits for, and that should hear at once, or with the next round.
 	prompt []int32
 	behind [][]int32

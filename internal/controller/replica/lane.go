@@ -35,6 +35,7 @@ type Lane struct {
 	sealer  wire.Sender
 	rounds  rounds
 	answers answers
+	reports openReports
 	revoked revocations
 	tidings tidings
 	scratch scratch
@@ -77,6 +78,8 @@ func (l *Lane) Turn(now time.Time, out *Outbox) time.Duration {
 		}
 	}
 	l.receiveAll(now, datagrams)
+	out.reset(l.edition.sharedSecret, l.cfg.MaxUpdate)
+	l.answerReports(l.rounds.clock(now), out)
 	l.tellStep(now)
 
 	wait := l.send(now, out)
@@ -84,7 +87,7 @@ func (l *Lane) Turn(now time.Time, out *Outbox) time.Duration {
 	if l.rounds.timed {
 		l.trip.Store(int64(l.rounds.trip))
 	}
-	l.impatient.Store(len(l.answers.confirmed) > 0)
+	l.impatient.Store(len(l.answers.confirmed)+len(l.reports.byHost) > 0)
 	if l.edition.next.Load() != nil { // the applier may have judged by the old values whether to wake the lane
 		return 0
 	}
@@ -104,6 +107,7 @@ func (l *Lane) takeIn(now time.Time, e *edition) {
 	if e.fresh {
 		l.logs, l.touches, l.locals, l.slots = nil, touches{}, nil, rollout.SlotIndex{}
 		l.rounds, l.answers, l.revoked = newRounds(now, l.cfg), answers{}, revocations{channels: map[id.Host][]wire.Channel{}}
+		l.reports = openReports{}
 		for tenant := range ledger.Rolling() {
 			l.rounds.owedByAll[tenant] = e.version
 		}
@@ -134,6 +138,7 @@ func (l *Lane) takeIn(now time.Time, e *edition) {
 	for i := range e.barriers {
 		l.rounds.await(&e.barriers[i], e.version)
 	}
+	l.reports.follow(e)
 	l.rounds.wake(e.prompt, true)
 	for _, hosts := range e.behind {
 		l.rounds.wake(hosts, false)

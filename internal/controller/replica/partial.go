@@ -60,6 +60,8 @@ func (l *Lane) makePartial(u *wire.Update, slot int32, from id.Version, limit in
 	if room < 0 {
 		return
 	}
+	e.addVMs(&partial, k.host, room/2)
+	room -= len(partial.Amendment)
 	const tenantSize = 4 // in Deferred
 	deferLargest(&partial, slot, l.logsSince(k.indexes(), from), min(limit, room*3/4))
 	if len(partial.Deferred) > 0 && len(partial.Edits)+tenantSize*len(partial.Deferred) <= room {

@@ -11,7 +11,7 @@ func (s *standing) profile(h *hostCopy, token id.Token) *wire.Profile {
 	network, _ := ledger.Network()
 	network.KnownNAT = h.KnownNAT()
 	p := &wire.Profile{
-		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt, DetachedAt: h.detachedAt, FloatingAt: h.floatingAt,
+		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), UnboundAt: h.unboundAt, DetachedAt: h.detachedAt, FloatingAt: h.floatingAt,
 		Panel: s.panelFor(h), Seated: ledger.Seated(h.ID), Network: network, Controllers: s.controllers,
 		Start: ledger.Starts().Latest(), InheritsSecrets: ledger.InheritsSecrets(),
 	}
@@ -24,7 +24,7 @@ func (s *standing) profile(h *hostCopy, token id.Token) *wire.Profile {
 	return p
 }
 
-// panelFor derives a host's keys for the witnesses only once. That takes ten HMACs, and each change of the host's VMs sends its profile again.
+// panelFor derives a host's keys for the witnesses only once. That takes ten HMACs.
 func (s *standing) panelFor(h *hostCopy) wire.Panel {
 	panel := s.state.Ledger().Panel()
 	if known := h.panel.Load(); known != nil && known.ID == panel.ID {

@@ -56,43 +56,38 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
 	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Sheltered: q.Sheltered, Page: q.Page, Resolvers: q.Resolvers, Faults: q.Faults, Sent: sent}
 	note.CertificateEnds = state.DateOf(time.Unix(q.CertificateEnds, 0))
-	q.reported = s.Ledger().Version() >= q.head // a replica that is behind may not know the VMs
-	// A note can move the VMs that have not been reported, so it waits with them.
-	if p.considerReports(now, s, q, sent) && s.NoteChanges(note) {
+	// Word that the host is cut off moves the VMs that it has not reported.
+	if (!q.CutOff || !q.Unreported) && s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})
-	}
-	for _, status := range q.Snapshots {
-		if report := (state.SnapshotReport{Host: h.ID, Status: status}); s.SnapshotReportChanges(report) {
-			p.snapshots, q.reported = append(p.snapshots, report), false
-		}
-	}
-	for _, status := range q.Disks {
-		if report := (state.DiskReport{Host: h.ID, Status: status, Session: q.Session}); s.DiskReportChanges(report) {
-			p.disks, q.reported = append(p.disks, report), false
-		}
 	}
 }
 
-// considerReports returns false if some of a request's reports of VMs must wait for a later one.
-func (p *proposals) considerReports(now time.Time, s *state.State, q *request, sent state.Sent) bool {
-	runtime.KeepAlive(state.PrefetchVMs(s, q.Reports, func(status *vm.Status) id.VM { return status.ID }))
+// considerReport takes what is news in a report. The host repeats a recap that finds no room.
+func (p *proposals) considerReport(now time.Time, s *state.State, r *hostReport) {
+	runtime.KeepAlive(state.PrefetchVMs(s, r.VMs, func(status *vm.Status) id.VM { return status.ID }))
 	var recap []state.VMReport
-	for _, status := range q.Reports {
-		switch report := (state.VMReport{Host: q.host, Status: status, Sent: sent}); {
+	for _, status := range r.VMs {
+		switch report := r.ofVM(status); {
 		case !s.ReportChanges(report):
-			continue
 		case isRecap(s, report):
 			recap = append(recap, report)
 		default:
 			p.reports = append(p.reports, report)
 		}
-		q.reported = false
 	}
-	if len(recap) > 0 && !p.recaps.admit(now, s, recap) {
-		return false
+	if len(recap) > 0 && p.recaps.admit(now, s, recap) {
+		p.reports = append(p.reports, recap...)
 	}
-	p.reports = append(p.reports, recap...)
-	return true
+	for _, status := range r.Snapshots {
+		if report := r.ofSnapshot(status); s.SnapshotReportChanges(report) {
+			p.snapshots = append(p.snapshots, report)
+		}
+	}
+	for _, status := range r.Disks {
+		if report := r.ofDisk(status); s.DiskReportChanges(report) {
+			p.disks = append(p.disks, report)
+		}
+	}
 }
 
 // isUntold reports whether a join leaves the host's entry in the directory as it is.

@@ -85,11 +85,17 @@ func (d *deeds) add(c *state.Command, result *state.Result, events *rollout.Even
 	for i := range c.Reports {
 		d.reporting = append(d.reporting, c.Reports[i].Host)
 	}
+	for i := range c.DiskReports {
+		d.reporting = append(d.reporting, c.DiskReports[i].Host)
+	}
+	for i := range c.SnapshotReports {
+		d.reporting = append(d.reporting, c.SnapshotReports[i].Host)
+	}
 }
 
 // continueWith returns the edition of a run of commands.
 func (p *publisher) continueWith(now time.Time, frozen *state.State, did *deeds) *edition {
-	e := &edition{standing: p.draft.standing, news: news{at: now, events: did.events}}
+	e := &edition{standing: p.draft.standing, news: news{at: now, events: did.events, reporters: slices.Compact(did.reporting)}}
 	ledger, events := frozen.Ledger(), &e.events
 	p.open(e, frozen)
 	for _, tenant := range p.feed.record(ledger, events) {
@@ -119,10 +125,6 @@ func (p *publisher) continueWith(now time.Time, frozen *state.State, did *deeds)
 	for _, host := range did.reassigned {
 		p.touch(ledger.Host(host))
 		p.prompt(host)
-	}
-	// The host then reports again, so a late copy of an old report cannot stay.
-	for _, host := range did.reporting {
-		p.touch(ledger.Host(host))
 	}
 	p.feed.trim(now, e.version, p.cfg.Retain)
 	return p.close()

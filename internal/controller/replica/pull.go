@@ -110,23 +110,13 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	if out.Reset || out.NewDirectory || p.Directory {
 		out.Directory, out.DirectorySince = r.directory.asOf(e)
 	}
-	if out.NoVMs = !out.Reset && (!p.VMs || p.VMsAt == out.Update.Profile.VMsAt); out.NoVMs {
-		return out
-	}
-	assigned := e.state.Assignment(host)
-	out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
-	out.Snapshots, out.Notes, out.Drained = assigned.Snapshots, assigned.Notes, assigned.Drained
-	if !out.Reset {
-		e.leaveOutText(out, p.VMsAt)
+	switch u := &out.Update; {
+	case out.Reset || p.VMs && p.VMsAt == 0:
+		u.VMsAt, u.Amendment = h.vmsAt, e.wholeAssignment(h, 0)
+	case p.VMs && p.VMsAt < h.vmsAt:
+		u.VMsAt, u.Amendment = h.vmsAt, e.wholeAssignment(h, p.VMsAt)
+	default:
+		e.addVMs(u, h, r.smallPull())
 	}
 	return out
-}
-
-// leaveOutText spares the keys and user data of the VMs that have been on their host since a version.
-func (e *edition) leaveOutText(out *wire.Pulled, since id.Version) {
-	for i := range out.VMs {
-		if s := &out.VMs[i]; s.TextSize() > 0 && e.state.FindVM(s.ID).Placed <= since {
-			s.SSHKeys, s.UserData, out.TextKept = nil, "", append(out.TextKept, s.ID)
-		}
-	}
 }

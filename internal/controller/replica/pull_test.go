@@ -50,7 +50,7 @@ func TestVMsComeOnlyWithThePullThatAsksForThem(t *testing.T) {
 	f := newFloods(t)
 	for _, asks := range []bool{false, true} {
 		pulled := f.ask(wire.Pull{Epoch: 1, Head: f.State().Ledger().Version(), VMs: asks})
-		if (len(pulled.VMs) > 0) != asks || pulled.NoVMs == asks {
+		if (len(pulled.Update.Amendment) > 0) != asks {
 			t.Errorf("VMs is %v, and the answer %+v", asks, pulled)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 // A recap is what a host that has joined says of the VMs that it had before. A zone that returns has hundreds of thousands,
 // which take the applier seconds, and every read, lease and revocation would wait behind them. So each replica keeps only
-// a few in the log at a time. A host whose recap finds no room repeats it with its next renewal.
+// a few in the log at a time. A host whose recap finds no room repeats it.
 type recap struct {
 	// last stands for all of its reports.
 	last       state.VMReport
@@ -39,7 +39,6 @@ func (open *recaps) admit(now time.Time, s *state.State, reports []state.VMRepor
 	if used >= recapWindow {
 		return false
 	}
-	const noteCost = 4 // in reports, of the note that goes with most recaps
-	*open = append(*open, recap{reports[len(reports)-1], len(reports) + noteCost, now})
+	*open = append(*open, recap{reports[len(reports)-1], len(reports), now})
 	return true
 }

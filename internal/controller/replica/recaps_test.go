@@ -50,11 +50,11 @@ func TestReturningHostsKeepFewReportsInTheLog(t *testing.T) {
 	// renew has every host report all its VMs, and returns the reports that are proposed.
 	renew := func() (reports []state.VMReport) {
 		for _, h := range fleet {
-			q := &request{host: h, token: 1, Request: &wire.Request{Session: s.Ledger().Host(h).Latest}}
+			q := &hostReport{h, wire.Report{Session: s.Ledger().Host(h).Latest}}
 			for _, spec := range s.Assignment(h).Specs {
-				q.Reports = append(q.Reports, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running})
+				q.VMs = append(q.VMs, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running})
 			}
-			p.consider(now, s.View, q, 0)
+			p.considerReport(now, s.View, q)
 		}
 		for _, c := range p.take() {
 			reports = append(reports, c.Reports...)

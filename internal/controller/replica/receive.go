@@ -82,6 +82,10 @@ func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
 			} else {
 				l.cannotOpen(d.from, d.data)
 			}
+		case wire.KindReport:
+			if slot, own := l.slots.Of(wire.HostOf(d.data)); own {
+				l.receiveReport(clock, d.from, slot, d.data)
+			}
 		case wire.KindPull:
 			if !l.cfg.Pulled(now, d.from.addr, 0, d.data) {
 				l.cannotOpen(d.from, d.data)
@@ -95,6 +99,10 @@ func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
 				switch from := (route{d.from.addr, relay}); {
 				case wire.KindOf(datagram) == wire.KindPull:
 					l.cfg.Pulled(now, from.addr, relay, datagram)
+				case wire.KindOf(datagram) == wire.KindReport && own:
+					l.receiveReport(clock, from, slot, datagram)
+				case wire.KindOf(datagram) == wire.KindReport:
+					l.replica.deal(l.edition, from, datagram)
 				case wire.KindOf(datagram) != wire.KindAck:
 				case own:
 					l.receive(clock, from, slot, datagram)

@@ -28,8 +28,8 @@ type request struct {
 	head          id.Version
 	start         wire.Start
 	*wire.Request // nil for a ping
-	// reported says that the state showed all of its reports, and joining that its join was proposed.
-	reported, joining bool
+	// joining says that its join was proposed.
+	joining bool
 	// These are for its answer.
 	overdue id.Version
 	term    uint64

@@ -72,12 +72,12 @@ type link struct {
 	host *hostCopy
 	id   id.Host
 	// token is that of the host's latest session, or zero. head is the newest version that it is known to have acknowledged.
-	token        id.Token
-	head, joined id.Version
-	channel      wire.Channel // zero if the host is revoked
-	tenants      []int32      // indexes of logs, or nil if they must be listed again
-	profileAt    id.Version   // the host's
-	rack         *rack
+	token            id.Token
+	head, joined     id.Version
+	channel          wire.Channel // zero if the host is revoked
+	tenants          []int32      // indexes of logs, or nil if they must be listed again
+	profileAt, vmsAt id.Version   // the host's
+	rack             *rack
 
 	// sent is the newest version sent, at sentAt. waitingSince is zero once that is acknowledged.
 	sent                 id.Version
@@ -108,7 +108,9 @@ type link struct {
 	sole, plain bool
 }
 
-func (k *link) setHost(h *hostCopy) { k.host, k.id, k.profileAt, k.tenants = h, h.ID, h.profileAt, nil }
+func (k *link) setHost(h *hostCopy) {
+	k.host, k.id, k.profileAt, k.vmsAt, k.tenants = h, h.ID, h.profileAt, h.vmsAt, nil
+}
 
 // indexes lists those of the logs of the host's tenants.
 func (k *link) indexes() []int32 {

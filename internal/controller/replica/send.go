@@ -19,7 +19,6 @@ const (
 
 // send is the second half of a Turn.
 func (l *Lane) send(at time.Time, out *Outbox) time.Duration {
-	out.reset(l.edition.sharedSecret, l.cfg.MaxUpdate)
 	s := &l.rounds
 	now := s.clock(at)
 	s.chase(now)

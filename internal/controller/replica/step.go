@@ -34,6 +34,7 @@ type stepper struct {
 	// heard is hearReport's, which uses its memory again.
 	heard []int32
 
+	reports         []*hostReport
 	resigned        []rollout.Resignation
 	startProposedAt time.Time
 }
@@ -98,8 +99,8 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 		r.batching.Store(true)
 	}
 	out, boots, frozen := r.step(now, leader, ask, messages), r.boots(), r.edition.state
-	starting, resigned := r.startFirst(now, leader, &out), r.stepper.resigned
-	r.stepper.resigned = nil
+	starting, reports, resigned := r.startFirst(now, leader, &out), r.stepper.reports, r.stepper.resigned
+	r.stepper.reports, r.stepper.resigned = nil, nil
 	r.tracking.Unlock()
 	if starting {
 		return out
@@ -111,6 +112,9 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 		if requests[i].Request != nil {
 			r.proposals.consider(now, frozen, &requests[i], boots)
 		}
+	}
+	for _, report := range reports {
+		r.proposals.considerReport(now, frozen, report)
 	}
 	for i := range resigned {
 		r.proposals.considerResignation(frozen, &resigned[i])

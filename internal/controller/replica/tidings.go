@@ -17,6 +17,7 @@ type tidings struct {
 	whole           []wholeAck
 
 	asked    []request
+	reports  []*hostReport
 	resigned []rollout.Resignation
 	// answered says that a host has acknowledged a recent update of this replica's.
 	answered bool
@@ -57,7 +58,7 @@ func (l *Lane) note(host id.Host, slot int32, a *wire.Ack, awaited bool) {
 // tellStep posts the tidings. To wake a goroutine costs more than all the rest, so Step is left asleep for what can wait.
 func (l *Lane) tellStep(now time.Time) {
 	t, r := l.tidings, l.replica
-	if len(t.awaited)+len(t.others)+len(t.whole)+len(t.asked)+len(t.resigned) == 0 {
+	if len(t.awaited)+len(t.others)+len(t.whole)+len(t.asked)+len(t.reports)+len(t.resigned) == 0 {
 		return
 	}
 	t.epoch, t.at, l.tidings = l.edition.epoch, now, tidings{}
@@ -93,7 +94,7 @@ func (r *Replica) hearTidings(t *tidings) {
 	for _, q := range t.asked {
 		r.renewals.ask(q, len(r.hosts))
 	}
-	s.resigned = append(s.resigned, t.resigned...)
+	s.reports, s.resigned = append(s.reports, t.reports...), append(s.resigned, t.resigned...)
 }
 
 func (r *Replica) hearWhole(now time.Time, slot int32, w *wholeAck) {

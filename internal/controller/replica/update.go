@@ -32,14 +32,19 @@ func (l *Lane) update(u *wire.Update, slot int32, token id.Token, from id.Versio
 	k, to := &l.rounds.links[slot], l.edition.version
 	*u = wire.Update{Token: token, From: min(from, to), To: to, Edits: u.Edits[:0]}
 	if !l.addChanges(u, slot, limit, shared) {
-		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
+		omit(u)
 	} else if max(k.profileAt, l.edition.commonAt) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
 		u.Profile = l.edition.profile(k.host, token)
 		if 8*(len(k.tenants)+2*entriesOf(&u.Profile.Network)) > wire.MaxUpdate/2 {
-			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
+			omit(u)
 		}
 	}
+}
+
+// omit leaves everything out of an update.
+func omit(u *wire.Update) {
+	u.Omitted, u.Edits, u.Directory, u.Profile, u.VMsAt, u.Amendment = true, u.Edits[:0], nil, nil, 0, nil
 }
 
 // entriesPerName is the room that the longest name takes.
@@ -66,12 +71,12 @@ const onePacket = wire.MaxUpdate / packetsPerUpdate
 
 // omitBeyondAPacket leaves an update that the network would split to be pulled.
 func omitBeyondAPacket(u *wire.Update) {
-	size := len(u.Edits) + len(u.Directory)
+	size := len(u.Edits) + len(u.Directory) + len(u.Amendment)
 	if u.Profile != nil {
 		size += len(wire.Marshal(u.Profile))
 	}
 	if size > onePacket {
-		u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
+		omit(u)
 	}
 }
 
@@ -116,13 +121,18 @@ func (l *Lane) splitFar(slots []int32) (near int) {
 	return sort.Search(len(slots), func(i int) bool { return !l.canShare(links[slots[i]].head) })
 }
 
-// addChanges fills in the edits and entries since u.From, or returns false if they are over a limit or forgotten.
+// addChanges fills in the edits, entries and VMs since u.From, or returns false if they are over a limit or forgotten.
 func (l *Lane) addChanges(u *wire.Update, slot int32, limit int, skipWide bool) (ok bool) {
 	if u.From < l.edition.directory.base {
 		return false
 	}
 	l.edition.addEntries(u, l.rounds.links[slot].host, l.cfg.MaxUpdate)
-	limit -= len(u.Directory)
+	if k := &l.rounds.links[slot]; k.vmsAt > u.From {
+		l.edition.addVMs(u, k.host, l.cfg.MaxUpdate/4)
+	}
+	if limit -= len(u.Directory) + len(u.Amendment); limit < 0 && u.Amendment != nil {
+		return false
+	}
 	logs := l.logsSince(l.rounds.links[slot].indexes(), u.From)
 	u.Edits, ok = appendEdits(u.Edits, logs, u.From, limit, skipWide)
 	if ok {

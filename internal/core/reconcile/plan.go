@@ -107,11 +107,22 @@ type Report struct {
 	Snapshots []vm.SnapshotStatus
 	// Store is zero if the host has none, or has yet to know what to say of it.
 	Store vm.StoreStatus
+	// Partial says that VMs speaks only of those in Of, which are in order.
+	Partial bool
+	Of      []id.VM
+}
+
+// Covers reports whether a VM has no other status than the report gives it.
+func (r *Report) Covers(v id.VM) bool {
+	_, named := slices.BinarySearch(r.Of, v)
+	return named || !r.Partial
 }
 
 // Plan has the next step for each VM and disk that needs one, and the status of the others.
 type Plan struct {
 	Actions []Action
+	// Waiting are the VMs that have neither, since their tenants are not loaded.
+	Waiting []id.VM
 	Report
 }
 

@@ -45,6 +45,8 @@ type Tracker struct {
 	busy   map[Action]time.Time // since when
 	failed map[Action]failure
 	held   map[Action]time.Time // since when each action has been put off
+	// waiting are the VMs that wait for their tenants.
+	waiting []id.VM
 	// concluded is for Concluded.
 	concluded map[Action]vm.SnapshotStatus
 	// attempts is for countAttempts.
@@ -62,22 +64,45 @@ type Step struct {
 
 // Next decides, and leaves out of the plan what is under way, or has only just failed.
 func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
+	return t.next(now, want, seen, false, nil)
+}
+
+// NextFor is Next for some VMs of a host that has no store, and for any that are waiting. Without disks, no VM's plan depends on another's.
+func (t *Tracker) NextFor(now time.Time, want *vm.Assignment, vms []id.VM, find func(id.VM) (vm.Status, bool)) Step {
+	vms = slices.Concat(vms, t.waiting)
+	for a := range t.held {
+		vms = append(vms, a.VM)
+	}
+	slices.Sort(vms)
+	vms = slices.Compact(vms)
+	var seen Seen
+	for _, v := range vms {
+		if s, found := find(v); found {
+			seen.VMs = append(seen.VMs, s)
+		}
+	}
+	return t.next(now, new(want.Only(vms...)), seen, true, vms)
+}
+
+func (t *Tracker) next(now time.Time, want *vm.Assignment, seen Seen, partial bool, of []id.VM) Step {
 	if t.busy == nil {
 		t.busy, t.failed, t.concluded = map[Action]time.Time{}, map[Action]failure{}, map[Action]vm.SnapshotStatus{}
 	}
 	plan := Decide(want, seen, t.failed[Action{Task: Adopt}].Reason)
+	plan.Partial, plan.Of, t.waiting = partial, of, plan.Waiting
+	decided := func(a Action) bool { return a.VM == 0 || plan.Covers(a.VM) }
 	planned := make(map[Action]bool, len(plan.Actions))
 	for _, a := range plan.Actions {
 		planned[a] = true
 	}
 	maps.DeleteFunc(t.failed, func(a Action, f failure) bool {
-		return !planned[a] || f.Phase == vm.Ignored && !seen.runs(a.VM)
+		return decided(a) && (!planned[a] || f.Phase == vm.Ignored && !seen.runs(a.VM))
 	})
 	maps.DeleteFunc(t.concluded, func(a Action, _ vm.SnapshotStatus) bool { return !isOrdered(a, want) })
 	step := Step{Report: t.withoutBusy(plan.Report)}
 	t.addUnnoted(&step, now, want, seen)
 	for a := range t.busy {
-		if outdated(a, planned[a], want) {
+		if decided(a) && outdated(a, planned[a], want) {
 			step.Cancel = append(step.Cancel, a)
 		}
 	}

@@ -80,6 +80,7 @@ func (d *decision) decideVM(spec *vm.Spec) {
 			d.offerGuest(spec)
 		}
 	case !spec.Stopped && d.want.Waits(*spec):
+		d.Waiting = append(d.Waiting, spec.ID)
 	case (spec.Stopped || s.Phase == vm.Running) && spec.Force && d.seen.Store != nil:
 		d.step(spec, CutPower)
 	case spec.Stopped || s.Phase == vm.Running:

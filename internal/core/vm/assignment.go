@@ -31,19 +31,19 @@ func (s Spec) Instance() Instance {
 // Assignment is all that a host is told of its VMs and their disks.
 type Assignment struct {
 	// Specs are in the order of their ids.
-	Specs []Spec
+	Specs []Spec `cbor:"1220,keyasint,omitempty"`
 	// Disks are all that the log has in its store, in the order of their ids.
-	Disks     []DiskSpec
-	Store     StoreSpec
-	Snapshots SnapshotWork
+	Disks     []DiskSpec   `cbor:"1221,keyasint,omitempty"`
+	Store     StoreSpec    `cbor:"1222,keyasint,omitzero"`
+	Snapshots SnapshotWork `cbor:"1223,keyasint,omitzero"`
 	// Notes are those that it must have.
-	Notes []Note
+	Notes []Note `cbor:"1224,keyasint,omitempty"`
 	// RemovedImages are the checksums of some images that the host need no longer keep.
-	RemovedImages [][32]byte
+	RemovedImages [][32]byte `cbor:"1225,keyasint,omitempty"`
 	// Drained says that the host is cordoned, and has no VM.
-	Drained bool
+	Drained bool `cbor:"1226,keyasint,omitempty"`
 	// Unloaded are the tenants of Specs, and of arriving guests, that the host's filter still denies, or has only from before one of Specs was placed. They are in order. The agent fills it in.
-	Unloaded []id.Tenant
+	Unloaded []id.Tenant `cbor:"-"`
 }
 
 // Spec returns nil for a VM that the host should not have.
@@ -51,11 +51,15 @@ func (a *Assignment) Spec(v id.VM) *Spec { return FindSpec(a.Specs, v) }
 
 // FindSpec searches a list that is in the order of its ids.
 func FindSpec(specs []Spec, v id.VM) *Spec {
-	// A search by values would copy a large Spec at each step.
-	if i, ok := sort.Find(len(specs), func(i int) int { return cmp.Compare(v, specs[i].ID) }); ok {
+	if i, ok := searchSpecs(specs, v); ok {
 		return &specs[i]
 	}
 	return nil
+}
+
+// searchSpecs goes by indexes, since a search by values would copy a large Spec at each step.
+func searchSpecs(specs []Spec, v id.VM) (int, bool) {
+	return sort.Find(len(specs), func(i int) int { return cmp.Compare(v, specs[i].ID) })
 }
 
 // Disk returns nil for a disk that the log does not have in the host's store.

@@ -57,18 +57,15 @@ type Request struct {
 	Addr    policy.Endpoint `cbor:"3,keyasint"`
 	Release string          `cbor:"4,keyasint,omitempty"`
 	Join    *Join           `cbor:"5,keyasint,omitempty"`
-	Reports []vm.Status     `cbor:"6,keyasint,omitempty"`
 	// CutOff says that the host should get no new VM: only witnesses get its requests answered, or its pulls keep failing.
 	CutOff bool `cbor:"7,keyasint,omitempty"`
 	// Behind says that the host has a grant and lacks its version. Only vouches can keep its lease while it pulls that.
 	Behind bool `cbor:"8,keyasint,omitempty"`
 	// Small asks for an answer in one packet, and leaves the rest to a pull. Fragments wait in a queue of the host's that others can fill.
-	Small bool `cbor:"55,keyasint,omitempty"`
-	// Disks are confirmed together with Reports.
-	Disks []vm.DiskStatus `cbor:"70,keyasint,omitempty"`
-	Kind  vm.Kind         `cbor:"71,keyasint,omitempty"`
-	// Snapshots are confirmed with them too.
-	Snapshots []vm.SnapshotStatus `cbor:"420,keyasint,omitempty"`
+	Small bool    `cbor:"55,keyasint,omitempty"`
+	Kind  vm.Kind `cbor:"71,keyasint,omitempty"`
+	// Unreported says that the state may lack the status of one of the host's VMs.
+	Unreported bool `cbor:"1220,keyasint,omitempty"`
 	// Store is zero if the host has none, or has yet to look at it.
 	Store vm.StoreStatus `cbor:"72,keyasint,omitzero"`
 	// CertificateEnds is when the host's certificate expires, in Unix seconds.

@@ -34,7 +34,7 @@ type Pull struct {
 	Tenants policy.Lags `cbor:"5,keyasint,omitempty"`
 	// Stride is about how many bytes of one tenant's changes the host can apply at once.
 	Stride int `cbor:"6,keyasint,omitempty"`
-	// VMs asks for the host's VMs, unless they are still those of VMsAt. With their user data they can be megabytes.
+	// VMs asks for an amendment of any size to the host's assignment, which is that of VMsAt. If that is zero, the host has none.
 	VMs   bool       `cbor:"7,keyasint,omitempty"`
 	VMsAt id.Version `cbor:"8,keyasint,omitempty"`
 	// Directory asks for the entries of all hosts.
@@ -46,26 +46,14 @@ type Pull struct {
 // Pulled is all as of Update.To, which is at least what was committed when the host asked.
 type Pulled struct {
 	Epoch id.Epoch `cbor:"1,keyasint"`
-	// Reset says that this replaces all that the host holds. The update then has only its To and its profile.
+	// Reset says that this replaces all that the host holds. The update then has only its To, its profile and its VMs.
 	Reset   bool      `cbor:"3,keyasint,omitempty"`
 	Update  Update    `cbor:"4,keyasint"`           // always with a profile
 	Tenants []Catchup `cbor:"5,keyasint,omitempty"` // in order
 	// Directory has the entries of all hosts as of some version, and DirectorySince those after it.
 	Directory, DirectorySince []byte `cbor:"-"`
 	// NewDirectory says that they replace the host's, as with a reset, because the update cannot continue from those.
-	NewDirectory  bool          `cbor:"6,keyasint,omitempty"`
-	VMs           []vm.Spec     `cbor:"7,keyasint,omitempty"`   // by id, unless the host knows them
-	Disks         []vm.DiskSpec `cbor:"70,keyasint,omitempty"`  // with VMs
-	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`   // with VMs
-	RemovedImages [][32]byte    `cbor:"75,keyasint,omitempty"`  // with VMs
-	Drained       bool          `cbor:"540,keyasint,omitempty"` // with VMs
-	// Snapshots and Notes go with VMs too.
-	Notes     []vm.Note       `cbor:"1060,keyasint,omitempty"`
-	Snapshots vm.SnapshotWork `cbor:"420,keyasint,omitzero"`
-	// NoVMs says that they were left out, which must never be taken for an empty list.
-	NoVMs bool `cbor:"363,keyasint,omitempty"`
-	// TextKept names those of VMs whose keys and user data are left out.
-	TextKept []id.VM `cbor:"431,keyasint,omitempty"`
+	NewDirectory bool `cbor:"6,keyasint,omitempty"`
 	// Attached goes with snapshots, and with Reset.
 	Attached policy.Attached `cbor:"256,keyasint,omitempty"`
 	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.
@@ -74,7 +62,7 @@ type Pulled struct {
 
 // bulk lists the fields that travel after the CBOR, as they are. A replica sends most of them to many hosts from one copy.
 func (p *Pulled) bulk() []*[]byte {
-	fields := []*[]byte{&p.Directory, &p.DirectorySince, &p.Update.Directory, &p.Update.Edits}
+	fields := []*[]byte{&p.Directory, &p.DirectorySince, &p.Update.Directory, &p.Update.Edits, &p.Update.Amendment}
 	for i := range p.Tenants {
 		t := &p.Tenants[i]
 		fields = append(fields, &t.Snapshot, &t.Ingress, &t.Common, &t.Local)

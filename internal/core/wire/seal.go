@@ -42,6 +42,7 @@ const (
 	KindInquiry                     // host to host, not sealed: where is a controller?
 	KindReferral                    // host to host, not sealed: the answer
 	KindSummons                     // leader to witness, not sealed, and only this byte: a controller is here
+	KindReport                      // host to replica
 )
 
 // A sealed datagram is its kind, the host, three zeros, the sender's salt and counter, the body, and the tag.

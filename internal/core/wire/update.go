@@ -7,7 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// MaxUpdate is the most bytes of edits, entries and profile in a datagram. A host that lacks more pulls it.
+// MaxUpdate is the most bytes of edits, entries, VMs and profile in a datagram. A host that lacks more pulls it.
 const MaxUpdate = MaxDatagram / 2
 
 // Stamp is a reading of a replica's clock, which the acknowledgement repeats so that the round trip can be measured.
@@ -30,6 +30,12 @@ type Update struct {
 	Called bool
 	// Revoked says that the host is shut out as of To. The update has nothing else.
 	Revoked bool
+	// Shown, unless zero, is a report of which the state shows everything. The update has nothing else, and is not acknowledged.
+	Shown ReportID
+	// VMsAt is the version that last changed the host's assignment, or zero if that was before From.
+	VMsAt id.Version
+	// Amendment is a vm.Amendment that leads to it, in CBOR. If it is empty, the host must pull one.
+	Amendment []byte `cbor:"-"`
 	// Edits is written by AppendEdit, and Directory by AppendEntry. A tenant's second edit, which may follow a shared one, has the ops for this host alone.
 	Edits, Directory []byte `cbor:"-"`
 	// Shared, unless zero, is the key of further edits, which come with the update from a relay.
@@ -56,9 +62,7 @@ type Profile struct {
 	// Seated says that the host is on that panel, or on the one before.
 	Seated bool `cbor:"7,keyasint,omitempty"`
 
-	Tenants []id.Tenant `cbor:"8,keyasint,omitempty"` // sorted
-	// VMsAt is the version that last changed the host's VMs, which it pulls.
-	VMsAt       id.Version     `cbor:"9,keyasint,omitempty"`
+	Tenants     []id.Tenant    `cbor:"8,keyasint,omitempty"` // sorted
 	Network     policy.Network `cbor:"10,keyasint"`
 	Controllers []string       `cbor:"11,keyasint,omitempty"`
 	Start       Start          `cbor:"12,keyasint,omitzero"`
@@ -103,8 +107,6 @@ type Answer struct {
 	Granted id.Session `cbor:"2,keyasint,omitempty"`
 	// Time goes with Granted. It is the cluster's when the replica answered, or NoTime.
 	Time policy.Time `cbor:"12,keyasint,omitempty"`
-	// Reported is the number of the request's reports if the state shows them all, or else zero.
-	Reported int `cbor:"3,keyasint,omitempty"`
 	// Returned repeats the request's Returns once the log no longer has that session.
 	Returned id.Session `cbor:"11,keyasint,omitempty"`
 	// Joining says that the replica has proposed the request's Join. Otherwise a host that asked to join must wait its turn.
@@ -119,14 +121,21 @@ type Answer struct {
 	AddressesAt id.Version `cbor:"1161,keyasint,omitempty"`
 }
 
-const omittedBit, calledBit, sharedBit, revokedBit, skipsFencesBit = 1, 2, 4, 8, 16
+const omittedBit, calledBit, sharedBit, revokedBit, skipsFencesBit, shownBit, vmsBit = 1, 2, 4, 8, 16, 32, 64
 
 func (*Update) kind() Kind { return KindUpdate }
 
 func (u *Update) appendTo(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(u.Token)), uint32(u.Stamp))
 	shared := u.Shared != Key{}
-	b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit)|flag(shared, sharedBit)|flag(u.Revoked, revokedBit)|flag(u.SkipsFences, skipsFencesBit))
+	b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit)|flag(shared, sharedBit)|flag(u.Revoked, revokedBit)|flag(u.SkipsFences, skipsFencesBit)|
+		flag(u.Shown != 0, shownBit)|flag(u.VMsAt != 0, vmsBit))
+	if u.Shown != 0 {
+		b = le.AppendUint64(b, uint64(u.Shown))
+	}
+	if u.VMsAt != 0 {
+		b = appendBytes(binary.AppendUvarint(b, uint64(u.VMsAt)), u.Amendment)
+	}
 	if shared {
 		b = append(b, u.Shared[:]...)
 	}
@@ -142,14 +151,20 @@ func (u *Update) appendTo(b []byte) []byte {
 // Empty reports whether the update leaves out everything since From.
 func (u *Update) Empty() bool { return u.Omitted && len(u.Deferred) == 0 }
 
-// Parse reads an opened datagram, which Edits and Directory go on pointing into.
+// Parse reads an opened datagram, which Edits, Directory and Amendment go on pointing into.
 func (u *Update) Parse(body []byte) error {
 	r := reader{rest: body}
 	u.Token, u.Stamp = id.Token(r.fixed(8)), Stamp(r.fixed(4))
 	flags := r.fixed(1)
 	u.Omitted, u.Called, u.Revoked = flags&omittedBit != 0, flags&calledBit != 0, flags&revokedBit != 0
 	u.SkipsFences = flags&skipsFencesBit != 0
-	u.Shared = (Key{})
+	u.Shown, u.VMsAt, u.Amendment, u.Shared = 0, 0, nil, Key{}
+	if flags&shownBit != 0 {
+		u.Shown = ReportID(r.fixed(8))
+	}
+	if flags&vmsBit != 0 {
+		u.VMsAt, u.Amendment = id.Version(r.varint()), r.bytes()
+	}
 	if flags&sharedBit != 0 {
 		copy(u.Shared[:], r.take(uint64(len(u.Shared))))
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 type message interface {
@@ -25,10 +24,10 @@ var (
 		&Ack{
 			Token: 1, Head: 2, Stamp: 3, Leased: true, Loading: []id.Tenant{4, 500},
 			Vouches: &Vouches{Addr: here, Recent: []Vouched{{Session: 5, Ago: time.Second}}, Others: time.Minute},
-			Request: &Request{ID: RequestID{Salt: 6, At: 7}, Session: 8, Addr: here, Release: "9", Join: &Join{After: 10, Tunnel: here}, CutOff: true, Reports: []vm.Status{{ID: 11}}},
+			Request: &Request{ID: RequestID{Salt: 6, At: 7}, Session: 8, Addr: here, Release: "9", Join: &Join{After: 10, Tunnel: here}, CutOff: true},
 		},
 		&Update{
-			Token: 1, Stamp: 2, From: 3, To: 400, Shared: Key{14}, Omitted: true, Called: true,
+			Token: 1, Stamp: 2, From: 3, To: 400, Shared: Key{14}, Omitted: true, Called: true, Shown: 15, VMsAt: 16, Amendment: []byte{17},
 			Edits: AppendEdit(nil, policy.Edit{Tenant: 5, Floor: 6, Ops: []byte{7}}), Directory: AppendEntry(nil, Entry{Unfenced: 8}),
 			Profile: &Profile{Session: 9, Panel: Panel{ID: 10, Seats: []Seat{{Host: 11, Addr: here, Key: Key{12}}}}}, Answer: &Answer{Granted: 13},
 		},

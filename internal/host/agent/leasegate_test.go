@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
@@ -25,6 +26,7 @@ type promptController struct {
 	running []id.VM
 	// reset answers the first pull.
 	reset *wire.Pulled
+	vms   *vm.Amendment
 }
 
 func (*promptController) Addr() netip.AddrPort { return netip.MustParseAddrPort("127.0.0.1:1") }
@@ -36,15 +38,25 @@ func (c *promptController) Send(to netip.AddrPort, datagram []byte) {
 		c.answerPull(policy.EndpointFrom(to), datagram)
 		return
 	}
+	if wire.KindOf(datagram) == wire.KindReport {
+		c.hearReport(datagram)
+		return
+	}
 	var a wire.Ack
 	if body, ok := c.channel.Open(datagram); !ok || a.Parse(body) != nil || a.Request == nil {
 		return
 	}
-	for _, s := range a.Request.Reports {
-		c.running = append(c.running, s.ID)
-	}
 	grant := c.channel.Seal(nil, &wire.Update{Token: 1, From: 1, To: 1, Answer: &wire.Answer{Request: a.Request.ID, Granted: 1}})
 	go c.agent.do(func(now time.Time) { c.agent.core.Datagram(now, policy.EndpointFrom(to), grant) })
+}
+
+func (c *promptController) hearReport(datagram []byte) {
+	var r wire.Report
+	if body, ok := c.channel.Open(datagram); ok && wire.Unmarshal(body, &r) == nil {
+		for _, s := range r.VMs {
+			c.running = append(c.running, s.ID)
+		}
+	}
 }
 
 // answerPull sends one part, in place of which keyed gives the core its reset.
@@ -68,10 +80,10 @@ func (k keyed) AskForKeys(r *core.KeyRequest) {
 }
 
 func (k keyed) Decode(p *core.Pull, _ []byte) {
-	reset := k.Socket.(*promptController).reset
+	reset, vms := k.Socket.(*promptController).reset, k.Socket.(*promptController).vms
 	loaded := core.Catchup{Edit: policy.Edit{Tenant: reset.Update.Profile.Tenants[0]}, To: 1, Table: policy.NewTable()}
 	go k.do(func(now time.Time) {
-		k.core.Pulled(now, p, &core.Pulled{Pulled: reset, Catchups: []core.Catchup{loaded}}, nil)
+		k.core.Pulled(now, p, &core.Pulled{Pulled: reset, Amendment: vms, Catchups: []core.Catchup{loaded}}, nil)
 	})
 }
 
@@ -95,9 +107,10 @@ func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) 
 	c.agent = d
 	const tenant = 1
 	profile := &wire.Profile{Session: 1, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(c.Addr()), Tenants: []id.Tenant{tenant}}
-	c.reset = &wire.Pulled{Epoch: 1, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(vms...).Specs}
-	for i := range c.reset.VMs {
-		c.reset.VMs[i].Tenant = tenant
+	c.reset = &wire.Pulled{Epoch: 1, Reset: true, Update: wire.Update{To: 1, Profile: profile}}
+	c.vms = of(vms...)
+	for i := range c.vms.Specs {
+		c.vms.Specs[i].Tenant = tenant
 	}
 	if err := d.start(); err != nil {
 		t.Fatal(err)

@@ -262,7 +262,7 @@ func (d *daemon) doLocked(event func(now time.Time)) {
 
 func (d *daemon) Send(to policy.Endpoint, b []byte) { d.Socket.Send(to.IP(), b) }
 
-func (d *daemon) Assign(a vm.Assignment) { d.reconciler.assign(a) }
+func (d *daemon) Assign(m *vm.Amendment) { d.reconciler.assign(m) }
 
 // report opens the gate first, since "running" must mean that packets pass.
 func (d *daemon) report(r reconcile.Report) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -24,15 +25,20 @@ const (
 )
 
 // reconciler has the driver carry out what package reconcile decides. It touches no VM before it has been given an assignment.
+// On a host with no store, an event costs a pass over only the VMs that it touches. The poll finds what has happened to the others.
 type reconciler struct {
 	driver driver.Driver
 	disks  driver.Disks // nil if VMs hold no data
 	report func(reconcile.Report)
 	log    *slog.Logger
-	// observe is shown the VMs at each pass, and with no assignment until there is one.
+	// observe is shown the VMs at each pass over them all, and with no assignment until there is one.
 	observe func(want *vm.Assignment, listed []vm.Status)
 
-	assigned chan vm.Assignment // holds only the newest
+	// assigned says that there are amendments, which mu guards.
+	mu         sync.Mutex
+	amendments []*vm.Amendment
+	assigned   chan struct{}
+
 	finished chan outcome
 	asked    chan chan struct{} // see passNow
 	workers  sync.WaitGroup
@@ -44,7 +50,9 @@ type reconciler struct {
 	want     vm.Assignment
 	tracker  reconcile.Tracker
 	cancels  map[reconcile.Action]context.CancelFunc
-	reported *reconcile.Report // nil before the first
+	reported reconcile.Report
+	// touched are the VMs that the next pass is for, unless it is for all.
+	touched []id.VM
 }
 
 type outcome struct {
@@ -57,7 +65,7 @@ type outcome struct {
 func newReconciler(d driver.Driver, report func(reconcile.Report), log *slog.Logger) *reconciler {
 	r := &reconciler{
 		report: report, log: log, observe: func(*vm.Assignment, []vm.Status) {},
-		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome), asked: make(chan chan struct{}), cancels: map[reconcile.Action]context.CancelFunc{},
+		assigned: make(chan struct{}, 1), finished: make(chan outcome), asked: make(chan chan struct{}), cancels: map[reconcile.Action]context.CancelFunc{},
 	}
 	r.use(d)
 	return r
@@ -69,13 +77,35 @@ func (r *reconciler) use(d driver.Driver) {
 	r.disks, _ = d.(driver.Disks)
 }
 
-// assign never blocks. One goroutine calls it at a time.
-func (r *reconciler) assign(a vm.Assignment) {
+// assign never blocks.
+func (r *reconciler) assign(m *vm.Amendment) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m.Whole {
+		r.amendments = nil
+	}
+	r.amendments = append(r.amendments, m)
 	select {
-	case <-r.assigned:
+	case r.assigned <- struct{}{}:
 	default:
 	}
-	r.assigned <- a
+}
+
+// amend takes the amendments that have come. It reports whether they may concern more than the VMs that it adds to touched.
+func (r *reconciler) amend() (all bool) {
+	r.mu.Lock()
+	amendments := r.amendments
+	r.amendments = nil
+	r.mu.Unlock()
+	if r.disks != nil { // actions that are under way have the old ones
+		r.want.Specs, r.want.Disks = slices.Clone(r.want.Specs), slices.Clone(r.want.Disks)
+	}
+	for _, m := range amendments {
+		r.want.Amend(m)
+		r.limit(m.Specs)
+		r.touched, all = append(r.touched, m.VMs...), all || m.Whole || m.Beyond || m.Drained
+	}
+	return all
 }
 
 func (r *reconciler) run(ctx context.Context) {
@@ -84,7 +114,8 @@ func (r *reconciler) run(ctx context.Context) {
 	defer poll.Stop()
 	for r.firstAssigned.IsZero() {
 		select {
-		case r.want = <-r.assigned:
+		case <-r.assigned:
+			r.amend()
 			r.firstAssigned = time.Now()
 		case <-poll.C:
 			r.observe(nil, r.driver.List())
@@ -92,23 +123,30 @@ func (r *reconciler) run(ctx context.Context) {
 			return
 		}
 	}
-	r.limit()
-	for {
-		began := time.Now()
-		r.reconcile(ctx)
-		rested := time.Now().Add(min(restsPerPass*time.Since(began), longestRest))
+	for all := true; ; {
+		var rested time.Time
+		if began := time.Now(); all || r.booting || r.disks != nil {
+			r.reconcile(ctx)
+			rested = time.Now().Add(min(restsPerPass*time.Since(began), longestRest))
+		} else {
+			r.carryOut(ctx, r.tracker.NextFor(began, &r.want, r.touched, r.driver.Find))
+		}
+		all, r.touched = false, nil
 		select {
-		case r.want = <-r.assigned:
-			r.limit()
+		case <-r.assigned:
+			all = r.amend()
 		case o := <-r.finished:
 			r.finish(o)
-			time.Sleep(time.Until(rested))
+			if r.booting || r.disks != nil {
+				time.Sleep(time.Until(rested))
+			}
 			r.finishRest()
 		case done := <-r.asked:
 			r.reconcile(ctx)
 			close(done)
 		case <-poll.C:
-			r.limit()
+			r.limit(r.want.Specs)
+			all = true
 		case <-ctx.Done():
 			return
 		}
@@ -129,14 +167,15 @@ func (r *reconciler) passNow(ctx context.Context) {
 }
 
 // limit is repeated, since a VM may have been plugged in under an older spec, and a filter that is rebuilt has forgotten.
-func (r *reconciler) limit() {
+func (r *reconciler) limit(specs []vm.Spec) {
 	if limiter, ok := r.driver.(driver.Limiter); ok {
-		limiter.Limit(r.want.Specs)
+		limiter.Limit(specs)
 	}
 }
 
 func (r *reconciler) finish(o outcome) {
 	delete(r.cancels, o.Action)
+	r.touched = append(r.touched, o.VM)
 	var failure *reconcile.Failure
 	switch {
 	case o.calledOff: // The next pass sees how far it came.
@@ -180,7 +219,10 @@ func (r *reconciler) reconcile(ctx context.Context) {
 	}
 	seen.VMs = r.driver.List()
 	r.observe(&r.want, seen.VMs)
-	step := r.tracker.Next(time.Now(), &r.want, seen)
+	r.carryOut(ctx, r.tracker.Next(time.Now(), &r.want, seen))
+}
+
+func (r *reconciler) carryOut(ctx context.Context, step reconcile.Step) {
 	for _, a := range step.Cancel {
 		r.cancels[a]()
 	}
@@ -190,11 +232,8 @@ func (r *reconciler) reconcile(ctx context.Context) {
 	if r.booting && len(step.VMs) < len(r.want.Specs) && time.Since(r.firstAssigned) < bootPatience {
 		return
 	}
-	if last := r.reported; last == nil || last.Store != step.Store || !slices.Equal(last.VMs, step.VMs) || !slices.Equal(last.Disks, step.Disks) ||
-		!slices.Equal(last.Snapshots, step.Snapshots) {
-		r.booting, r.reported = false, &step.Report
-		r.report(step.Report)
-	}
+	r.booting, r.reported = false, step.Report
+	r.report(step.Report)
 }
 
 // awaitStore waits for as long as the store holds some work up, and tells the log if that is long.
@@ -209,9 +248,8 @@ func (r *reconciler) awaitStore(work func()) {
 		return
 	case <-time.After(vm.StorePatience):
 	}
-	hung := *cmp.Or(r.reported, new(reconcile.Report))
-	hung.Store.Problem, r.reported = vm.StoreHangs, &hung
-	r.report(hung)
+	r.reported.Store.Problem = vm.StoreHangs
+	r.report(r.reported)
 	<-done
 }
 
@@ -219,6 +257,9 @@ func (r *reconciler) begin(ctx context.Context, a reconcile.Action) {
 	workCtx, cancel := context.WithCancel(ctx)
 	r.cancels[a] = cancel
 	want := r.want
+	if r.disks == nil {
+		want = want.Only(a.VM)
+	}
 	r.workers.Go(func() {
 		defer cancel()
 		o := outcome{Action: a}

@@ -26,17 +26,26 @@ type fateDriver struct {
 	mu    sync.Mutex
 	fates fates
 	takes map[id.VM]time.Duration // to start or destroy
+	looks int                     // at one VM
 }
 
 func (d *fateDriver) List() (list []vm.Status) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for v, fate := range d.fates {
+		d.looks++
 		if fate == running {
 			list = append(list, vm.Status{ID: v, Phase: vm.Running})
 		}
 	}
 	return list
+}
+
+func (d *fateDriver) Find(v id.VM) (vm.Status, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.looks++
+	return vm.Status{ID: v, Phase: vm.Running}, d.fates[v] == running
 }
 
 func (d *fateDriver) set(ctx context.Context, v id.VM, fate string) error {
@@ -54,7 +63,8 @@ func (d *fateDriver) Start(ctx context.Context, spec vm.Spec) error {
 }
 func (d *fateDriver) Destroy(ctx context.Context, v id.VM) error { return d.set(ctx, v, destroyed) }
 
-func of(vms ...id.VM) (a vm.Assignment) {
+func of(vms ...id.VM) *vm.Amendment {
+	a := &vm.Amendment{Whole: true}
 	for _, v := range vms {
 		a.Specs = append(a.Specs, vm.Spec{ID: v})
 	}
@@ -102,11 +112,46 @@ func TestAVMStartsOnlyOnceItsTenantIsLoaded(t *testing.T) {
 		go k.run(t.Context())
 		specs := []vm.Spec{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}}
 		for _, unloaded := range [][]id.Tenant{{2}, nil} {
-			k.assign(vm.Assignment{Specs: specs, Unloaded: unloaded})
+			m := &vm.Amendment{Assignment: vm.Assignment{Unloaded: unloaded}}
+			if unloaded != nil {
+				m.Specs, m.Whole = specs, true
+			}
+			k.assign(m)
 			time.Sleep(time.Minute)
+			synctest.Wait()
 			if got := len(driver.List()); got != len(specs)-len(unloaded) {
 				t.Errorf("with tenants %v still to load, %d VMs run", unloaded, got)
 			}
+		}
+	})
+}
+
+func TestAnAmendmentCostsALookAtItsOwnVMsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const old, late, fresh, tenant = 1, 600, 601, 7
+		driver, all := &fateDriver{fates: fates{}}, of()
+		for v := id.VM(old); v < late; v++ {
+			all.Specs = append(all.Specs, vm.Spec{ID: v})
+		}
+		var last reconcile.Report
+		k := newReconciler(driver, func(r reconcile.Report) { last = r }, slog.New(slog.DiscardHandler))
+		go k.run(t.Context())
+		k.assign(all)
+		synctest.Wait()
+		driver.looks = 0
+		for _, m := range []vm.Amendment{
+			{VMs: []id.VM{late}, Assignment: vm.Assignment{Specs: []vm.Spec{{ID: late, Tenant: tenant}}, Unloaded: []id.Tenant{tenant}}},
+			{VMs: []id.VM{old, fresh}, Assignment: vm.Assignment{Specs: []vm.Spec{{ID: fresh}}, Unloaded: []id.Tenant{tenant}}},
+			{},
+		} {
+			k.assign(&m)
+			synctest.Wait()
+			if runs := driver.fates[late] == running; runs != (m.Unloaded == nil) {
+				t.Errorf("with tenants %v unloaded, their VM runs: %v", m.Unloaded, runs)
+			}
+		}
+		if driver.fates[old] != destroyed || driver.fates[fresh] != running || driver.looks > 20 || len(last.VMs) != 1 || !last.Partial {
+			t.Errorf("it looked at %d VMs, left the old %s and the new %s, and reports %+v", driver.looks, driver.fates[old], driver.fates[fresh], last)
 		}
 	})
 }

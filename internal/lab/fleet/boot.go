@@ -122,6 +122,16 @@ func (b *boot) List() []vm.Status {
 	return list
 }
 
+// Find implements driver.Driver.
+func (b *boot) Find(v id.VM) (vm.Status, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if g := b.guests[v]; g != nil {
+		return g.status, true
+	}
+	return vm.Status{}, false
+}
+
 // Start implements driver.Driver.
 func (b *boot) Start(_ context.Context, spec vm.Spec) error {
 	number, err := ParseVMName(spec.Name)

@@ -4,8 +4,8 @@ tests:
     run: TestAVMStartsOnlyOnceItsTenantHasCaughtUpWithItsPlacement
     says: the VM waits
 edits:
-  - file: internal/host/agent/core/reports.go
+  - file: internal/host/agent/core/assignment.go
     old: |
-      if spec := &a.Specs[i]; !has(c.held, spec.Tenant) || c.headOf(spec.Tenant) < spec.Placed {
+      return !has(c.held, spec.Tenant) || c.headOf(spec.Tenant) < spec.Placed
     new: |
-      if spec := &a.Specs[i]; !has(c.held, spec.Tenant) {
+      return !has(c.held, spec.Tenant)

@@ -246,9 +246,8 @@ func (m *machine) powerOff() (boot func()) {
 // mid-call runs on to the end of that call, but nothing that it does has any effect.
 type process struct {
 	*machine
-	core    *agent.Core
-	timerAt time.Time
-	// assignment is the last, in a run with live moves.
+	core       *agent.Core
+	timerAt    time.Time
 	assignment vm.Assignment
 	// keyRequest is the latest.
 	keyRequest *keyRequest
@@ -306,7 +305,7 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 		}
 	}
 	p.noteWords(b)
-	if wire.KindOf(b) == wire.KindAck && len(p.guests) > 0 && !p.flushed {
+	if wire.KindOf(b) == wire.KindReport && len(p.guests) > 0 && !p.flushed {
 		p.checkReports(b)
 	}
 	if _, _, inner := wire.ParseVia(b); wire.KindOf(b) == wire.KindPull || wire.KindOf(b) == wire.KindVia && wire.KindOf(inner) == wire.KindPull {
@@ -331,11 +330,11 @@ func (p *process) checkReports(datagram []byte) {
 	if !slices.ContainsFunc(p.guests, func(g *guest) bool { return !p.holds(g.Tenant) }) {
 		return
 	}
-	channel, a := p.w.channel(p.host), wire.Ack{}
-	if body, ok := channel.Open(slices.Clone(datagram)); !ok || a.Parse(body) != nil || a.Request == nil {
+	channel, report := p.w.channel(p.host), wire.Report{}
+	if body, ok := channel.Open(slices.Clone(datagram)); !ok || wire.Unmarshal(body, &report) != nil {
 		return
 	}
-	for _, s := range a.Request.Reports {
+	for _, s := range report.VMs {
 		if v := p.w.truth.FindVM(s.ID); p.w.placed(record.VM(s.ID), p.machine) && p.w.truth.ReportChanges(state.VMReport{Host: p.host.id, Status: s}) && !p.holds(v.Tenant) {
 			p.w.fail(RunningIsLoaded, "%s reports VM %d without its tenant", p.name, s.ID)
 		}
@@ -378,10 +377,12 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 }
 
 // Assign implements agent.Env. VMs start at once, but are reported late.
-func (p *process) Assign(a vm.Assignment) {
+func (p *process) Assign(m *vm.Amendment) {
 	if p.ended() {
 		return
 	}
+	p.assignment.Amend(m)
+	a := p.assignment
 	specs := a.Specs
 	if p.w.live != nil {
 		specs = p.followOrders(a)

@@ -118,7 +118,6 @@ func (w *world) restartingDiscarded(edits []state.Edit) []state.Edit {
 // followOrders begins and recalls handovers, and returns the VMs that the host should run in their light.
 func (p *process) followOrders(a vm.Assignment) []vm.Spec {
 	live, specs := p.w.live, slices.Clone(a.Specs)
-	p.assignment = a
 	for _, d := range a.Disks {
 		switch order := d.Departure; {
 		case order.Recall != 0 && live.verdicts[d.ID].On != order.Recall, order.Reclaim && live.verdicts[d.ID].On != d.ID:

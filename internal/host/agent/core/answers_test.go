@@ -26,9 +26,9 @@ func withOneVM(t *testing.T, play func(*testing.T, time.Time, *Core)) {
 	}
 	c.useKeys(wire.EpochKeys{Epoch: 1, Keys: wire.Keys{Link: wire.Key{1}}})
 	profile := &wire.Profile{Session: 1, Tenants: []id.Tenant{tenant}}
-	answer := &wire.Pulled{Epoch: 1, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: []vm.Spec{{ID: 1, Tenant: tenant}}}
+	answer := &wire.Pulled{Epoch: 1, Reset: true, Update: wire.Update{To: 1, Profile: profile, VMsAt: 1}}
 	loaded := Catchup{Edit: policy.Edit{Tenant: tenant}, To: 1, Table: policy.NewTable()}
-	if err := c.pulled(now, new(Pull), &Pulled{Pulled: answer, Catchups: []Catchup{loaded}}); err != nil {
+	if err := c.pulled(now, new(Pull), &Pulled{Pulled: answer, Amendment: whole(vm.Spec{ID: 1, Tenant: tenant, Placed: 1, UserData: "text"}), Catchups: []Catchup{loaded}}); err != nil {
 		t.Fatal(err)
 	}
 	play(t, now, c)
@@ -36,26 +36,48 @@ func withOneVM(t *testing.T, play func(*testing.T, time.Time, *Core)) {
 
 func TestAnAnswerThatLeavesTheVMsOutRemovesNone(t *testing.T) {
 	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
-		profile := *c.profile
-		profile.VMsAt = 2
-		answer := &wire.Pulled{Epoch: 1, NoVMs: true, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
+		answer := &wire.Pulled{Epoch: 1, Update: wire.Update{From: 1, To: 2, Profile: c.profile, VMsAt: 2}}
 		err := c.pulled(now, new(Pull), &Pulled{Pulled: answer})
-		if specs := c.reports.assignment.Specs; err != nil || len(specs) != 1 || !c.lacksVMs() {
-			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
+		if err != nil || len(c.vms.Specs) != 1 || !c.lacksVMs() {
+			t.Errorf("it has %v, as of version %d: %v", c.vms.Specs, c.vms.at, err)
 		}
 	})
 }
 
 func TestAnAnswerThatLeavesOutTextWhichTheHostLacksIsNotUsed(t *testing.T) {
 	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
-		profile, had := *c.profile, c.reports.assignment.Specs[0]
-		profile.VMsAt = 2
-		answer := &wire.Pulled{Epoch: 1, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
-		answer.VMs, answer.TextKept = []vm.Spec{had, {ID: had.ID + 1}}, []id.VM{had.ID + 1}
-		err := c.pulled(now, new(Pull), &Pulled{Pulled: answer})
-		if specs := c.reports.assignment.Specs; !errors.Is(err, errTextGone) || len(specs) != 1 || !c.lacksVMs() {
-			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
+		m := whole(c.vms.Specs[0], vm.Spec{ID: 2, Placed: 1})
+		m.LeaveOutText(1)
+		answer := &wire.Pulled{Epoch: 1, Update: wire.Update{From: 1, To: 2, Profile: c.profile, VMsAt: 2}}
+		err := c.pulled(now, new(Pull), &Pulled{Pulled: answer, Amendment: m})
+		if !errors.Is(err, errTextGone) || len(c.vms.Specs) != 1 || !c.lacksVMs() {
+			t.Errorf("it has %v, as of version %d: %v", c.vms.Specs, c.vms.at, err)
 		}
+	})
+}
+
+func TestOnlyAnAmendmentThatContinuesTheAssignmentIsUsed(t *testing.T) {
+	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
+		push := func(after, at id.Version, boot uint32) {
+			m := vm.Amendment{VMs: []id.VM{1}, Assignment: c.vms.Only(1)}
+			m.Specs[0].Boot = boot
+			m.LeaveOutText(after)
+			c.Datagram(now, c.replica, c.link.Seal(nil, &wire.Update{Token: 1, From: 1, To: 9, VMsAt: at, Amendment: wire.Marshal(&m)}))
+		}
+		expect := func(when string, boot uint32, pulls bool) {
+			t.Helper()
+			if spec := c.Env.(*assignee).Specs[0]; spec.Boot != boot || spec.UserData != "text" || c.lacksVMs() != pulls {
+				t.Errorf("after %s the host has %+v, and pulls: %v", when, spec, c.lacksVMs())
+			}
+		}
+		push(1, 3, 3)
+		expect("the next", 3, false)
+		push(1, 2, 2)
+		expect("a late one", 3, false)
+		push(4, 5, 5)
+		expect("a gap", 3, true)
+		push(2, 6, 6)
+		expect("one that spans the gap", 6, false)
 	})
 }
 
@@ -80,14 +102,14 @@ func (f *failing) Remember(memo []byte) error   { return f.then(f.Filter.Remembe
 func TestANewEpochsResetBringsItsVMsOrIsAskedForAgain(t *testing.T) {
 	for at, failed := 1, true; failed; at++ {
 		withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
-			c.Filter, c.reports.vmsAt = &failing{Filter: c.Filter, at: at}, 9
+			c.Filter, c.vms.at = &failing{Filter: c.Filter, at: at}, 9
 			profile, keys := *c.profile, c.memo.Keys
 			keys.Link[0]++
 			c.useKeys(wire.EpochKeys{Epoch: 2, Keys: keys})
-			answer := &wire.Pulled{Epoch: 2, Reset: true, Update: wire.Update{To: 100, Profile: &profile}}
-			failed = c.pulled(now, &Pull{Pull: wire.Pull{Directory: true}}, &Pulled{Pulled: answer}) != nil
-			if failed && c.epoch != 0 || !failed && (at == 1 || c.reports.vmsAt != profile.VMsAt) {
-				t.Errorf("call %d failed: %v; it is in epoch %d, with the VMs of version %d", at, failed, c.epoch, c.reports.vmsAt)
+			answer := &wire.Pulled{Epoch: 2, Reset: true, Update: wire.Update{To: 100, Profile: &profile, VMsAt: 1}}
+			failed = c.pulled(now, &Pull{Pull: wire.Pull{Directory: true}}, &Pulled{Pulled: answer, Amendment: whole()}) != nil
+			if failed && c.epoch != 0 || !failed && (at == 1 || c.vms.at != 1) {
+				t.Errorf("call %d failed: %v; it is in epoch %d, with the VMs of version %d", at, failed, c.epoch, c.vms.at)
 			}
 		})
 	}

@@ -29,8 +29,8 @@ type Env interface {
 	Abandon(*KeyRequest)
 	// Called says that a replica has calls for the host's VMs.
 	Called(policy.Endpoint)
-	// Assign gives the whole list of VMs that the host should have.
-	Assign(vm.Assignment)
+	// Assign says what has changed of the VMs that the host should have. The first amendment is whole. It must not be altered.
+	Assign(*vm.Amendment)
 	// Save stores what it is given, without waiting. The controllers that it names are for SetControllers.
 	// A new epoch must be on disk already: it is stored before Core.Keyed is given its keys.
 	Save(Saved)
@@ -162,6 +162,7 @@ type Core struct {
 	pulls       pulls
 	relay       relay
 	assembly    wire.Assembly
+	vms         assignment
 	reports     reports
 	addresses   []policy.Addr
 	addressSeen policy.OwnAddresses
@@ -304,7 +305,7 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 		}
 	case wire.KindVia:
 		via, shared, inner := wire.ParseVia(b)
-		if kind := wire.KindOf(inner); kind == wire.KindAck || kind == wire.KindPull {
+		if kind := wire.KindOf(inner); kind == wire.KindAck || kind == wire.KindPull || kind == wire.KindReport {
 			c.gather(now, via, inner)
 		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
 			if c.update.Omitted {
@@ -381,6 +382,12 @@ func (c *Core) Due() time.Time {
 	if at := c.lastResortAt(); !at.IsZero() {
 		sooner(at)
 	}
+	if c.mayReport() {
+		sooner(time.Time{})
+	}
+	for i := range c.reports.open {
+		sooner(c.reports.open[i].due)
+	}
 	if c.needsKeys() {
 		sooner(c.keys.due)
 	}
@@ -410,6 +417,7 @@ func (c *Core) Tick(now time.Time) {
 	} else {
 		c.tickExpiry(now)
 	}
+	c.tickReports(now)
 	if c.needsKeys() && !c.keys.due.After(now) {
 		c.tickKeys(now)
 	}

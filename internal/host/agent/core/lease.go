@@ -104,16 +104,15 @@ func (c *Core) ask(now time.Time) {
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
 		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
-		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
+		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.storeStatus(),
 		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(), Term: c.term,
 	}
 	c.reportAddresses(a.Request)
 	c.reportClocks(now, a.Request)
-	a.Request.Reports, a.Request.Disks, a.Request.Snapshots = c.unreported(now)
+	a.Request.Unreported = c.reports.unreported()
 	if a.Vouches != nil && !c.holder.Unserved(now) {
-		// The network splits a long list, and that may be why the last request was lost. Reports need the room too.
-		short := attempt.Replica > 0 || len(a.Request.Reports)+len(a.Request.Disks)+len(a.Request.Snapshots) > 0
-		a.Vouches.Dependants = c.witness.Dependants(now, short)
+		// The network splits a long list, and that may be why the last request was lost.
+		a.Vouches.Dependants = c.witness.Dependants(now, attempt.Replica > 0)
 	}
 	if c.Certificate != nil {
 		a.Request.CertificateEnds = c.Certificate.Expires().Unix()
@@ -133,10 +132,6 @@ func (c *Core) ask(now time.Time) {
 	joinsCutOff := a.Request.Join != nil && c.route.cutOff
 	if !attempt.Witnesses && !joinsCutOff {
 		return
-	}
-	// In an outage thousands of hosts ask at once, so witnesses are given reports only once they have got an answer.
-	if c.route.relayed == 0 {
-		a.Request.Reports, a.Request.Disks = nil, nil
 	}
 	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Relay: c.link.Seal(nil, a)}
 	ask.Urgent = runsOut && now.Sub(c.unansweredSince) >= max(timing.Retry, 2*c.holder.Took())
@@ -194,7 +189,6 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 			return
 		}
 		c.holder.Time(now, asked)
-		c.reported(asked, a.Reported)
 		c.recorded.answered(a)
 		c.keepGrant(grant{asked, u.To})
 		if asked.Add(timing.Lease).After(c.leasedUntil) {
@@ -240,7 +234,6 @@ func (c *Core) useGrants(now time.Time) {
 	if asked.IsZero() || !c.extend(c.holder.Granted(asked), false) {
 		return
 	}
-	c.reportMore()
 	if m := c.memo; !m.Leased {
 		m.Leased = true
 		if err := c.remember(m); err != nil {
@@ -252,7 +245,7 @@ func (c *Core) useGrants(now time.Time) {
 		c.witness.Renewed(c.memo.Session)
 		c.pulls.unplanned = c.pulls.unplanned || c.lacksFences()
 		c.Log.Info("leased", "controller", c.replica.String(), "session", c.memo.Session, "version", c.head)
-		c.reportAgain(now, true)
+		c.reportAll()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // With so many tenants, work that grew as their square would take many minutes.
@@ -24,24 +23,6 @@ func TestPlanningPullsIsLinearInTheTenantsToLoad(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("the core is still planning")
 	}
-}
-
-func TestAFullHostsRequestFitsADatagramWhileItLoadsEveryTenant(t *testing.T) {
-	withFullHost(t, func(t *testing.T, h *fullHost) {
-		for i := range h.vms {
-			h.loading = append(h.loading, loading{tenant: id.Tenant(1<<23 + i)})
-			h.vms[i].ID += 1 << 39
-			h.vms[i].Reason = "its guest has switched itself off, and nobody has started it again"
-		}
-		h.reboot(0)
-		a := h.acknowledgement(h.now, 0)
-		a.Request = new(wire.Request)
-		a.Request.Reports, _, _ = h.unreported(h.now)
-		channel := h.sealer.Channel(1, wire.Key{})
-		if size := len(channel.Seal(nil, a)); size > wire.MaxDatagram || len(a.Request.Reports) == 0 {
-			t.Errorf("it takes %d bytes, with %d reports", size, len(a.Request.Reports))
-		}
-	})
 }
 
 func TestThousandsOfTenantsArePulledWidelyUnlessThatIsNotAnswered(t *testing.T) {

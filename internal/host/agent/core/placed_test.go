@@ -18,9 +18,13 @@ type assignee struct {
 	vm.Assignment
 }
 
-func (a *assignee) Assign(next vm.Assignment)  { a.Assignment = next }
+func (a *assignee) Assign(m *vm.Amendment)     { a.Amend(m) }
 func (*assignee) Send(policy.Endpoint, []byte) {}
 func (*assignee) Save(Saved)                   {}
+
+func whole(specs ...vm.Spec) *vm.Amendment {
+	return &vm.Amendment{Assignment: vm.Assignment{Specs: specs}, Whole: true}
+}
 
 // A VM was moved cold to the target of its own unconfirmed live move. That host started it while its table still
 // had the live move, and so delivered its packets while the floor had the VM on another host.
@@ -40,10 +44,10 @@ func TestAVMStartsOnlyOnceItsTenantHasCaughtUpWithItsPlacement(t *testing.T) {
 	for _, to := range []id.Version{spec.Placed - 1, spec.Placed} {
 		u := wire.Update{
 			Token: 1, From: c.head, To: 20, Omitted: true, Deferred: []id.Tenant{tenant},
-			Profile: &wire.Profile{Tenants: []id.Tenant{tenant}, VMsAt: spec.Placed},
+			Profile: &wire.Profile{Tenants: []id.Tenant{tenant}}, VMsAt: spec.Placed,
 		}
 		stride := Catchup{Edit: policy.Edit{Tenant: tenant}, From: from, To: to}
-		if err := c.pulled(now, new(Pull), &Pulled{Pulled: &wire.Pulled{Epoch: 1, Update: u, VMs: []vm.Spec{spec}}, Catchups: []Catchup{stride}}); err != nil {
+		if err := c.pulled(now, new(Pull), &Pulled{Pulled: &wire.Pulled{Epoch: 1, Update: u}, Amendment: whole(spec), Catchups: []Catchup{stride}}); err != nil {
 			t.Fatal(err)
 		}
 		if waits := env.Waits(spec); len(env.Specs) != 1 || waits != (to < spec.Placed) {

@@ -79,6 +79,8 @@ type Pulled struct {
 	Catchups []Catchup
 	// Entries are those of all hosts, if the answer has them.
 	Entries []wire.Entry
+	// Amendment is the update's, or nil.
+	Amendment *vm.Amendment
 }
 
 // Catchup is a wire.Catchup, decoded. It has either the tenant's whole table, or its changes after From.
@@ -96,6 +98,9 @@ func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 		return nil, err
 	}
 	p := &Pulled{Pulled: answer, Entries: entries}
+	if p.Amendment, err = decodeAmendment(answer.Update.Amendment); err != nil {
+		return nil, err
+	}
 	for _, t := range answer.Tenants {
 		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To, RenamedAt: t.RenamedAt}
 		k.Ops = policy.Merge(make([]byte, 0, len(t.Common)+len(t.Local)), t.Common, t.Local)
@@ -111,11 +116,20 @@ func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 	return p, nil
 }
 
+// decodeAmendment returns nil if there is none.
+func decodeAmendment(encoded []byte) (*vm.Amendment, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	m := new(vm.Amendment)
+	if err := wire.Unmarshal(encoded, m); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
 // needsReset is true at first, and after any error. No update can continue from the filter's head then.
 func (c *Core) needsReset() bool { return c.epoch == 0 }
-
-// lacksVMs is true of a new agent too, since no datagram repeats a profile that the last one had.
-func (c *Core) lacksVMs() bool { return c.profile == nil || c.profile.VMsAt > c.reports.vmsAt }
 
 // lacksFences reports that the host cannot vouch, or has a seat and cannot acknowledge the latest fences.
 func (c *Core) lacksFences() bool {
@@ -259,7 +273,7 @@ func (c *Core) isCold(now time.Time) bool {
 // restartPull asks a replica for a new answer, from where the host stands now.
 func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
-	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, c.isCold(now)
+	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.vms.at, c.isCold(now)
 	if len(p.Tenants) == 1 && c.resumes(p.Tenants[0].Tenant) {
 		p.Stride = keptForLoads // these changes go to a snapshot, so the filter's pace does not limit them
 	}
@@ -351,11 +365,8 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 	if p.Directory {
 		c.witness.Inform(u.To, answer.Entries)
 	}
-	if at := u.Profile.VMsAt; answer.Reset || !answer.NoVMs && at > c.reports.vmsAt {
-		if err := c.reports.fillText(answer.VMs, answer.TextKept); err != nil {
-			return err
-		}
-		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Disks: answer.Disks, Store: answer.Store, RemovedImages: answer.RemovedImages, Snapshots: answer.Snapshots, Notes: answer.Notes, Drained: answer.Drained})
+	if answer.Reset { // a restored assignment is older than the host's
+		c.vms = assignment{Assignment: c.vms.Assignment}
 	}
-	return nil
+	return c.amend(u.VMsAt, answer.Amendment)
 }

@@ -168,10 +168,7 @@ func (c *Core) shed(now time.Time, tenants []id.Tenant) error {
 	c.settle()
 	// The floor can move once the host has acknowledged, and a snapshot then no longer holds the changes that were too much.
 	c.pulls.due = now.Add(timing.Retry)
-	c.reportAgain(now, false)
-	if len(c.reports.assignment.Specs) > 0 {
-		c.handOver(c.reports.assignment)
-	}
+	c.followShed()
 	return nil
 }
 

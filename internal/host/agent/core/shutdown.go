@@ -68,7 +68,6 @@ func (c *Core) usable(m *memo, offered id.Session) id.Session {
 
 // GenerationsLogged reports whether the log has the generations of the host's store and disks.
 func (c *Core) GenerationsLogged() bool {
-	r := &c.reports
-	ofDisk := func(s *report) bool { return s.disk.ID != 0 }
-	return r.assignment.Store.Generation >= r.store.Generation && !slices.ContainsFunc(r.unconfirmed, ofDisk)
+	ofDisk := func(s *status) bool { return !s.settled && s.other.disk.ID != 0 }
+	return c.vms.Store.Generation >= c.reports.store.Generation && !slices.ContainsFunc(c.reports.others, ofDisk)
 }

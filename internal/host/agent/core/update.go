@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -17,6 +18,10 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		return nil
 	}
 	if body, ok := c.link.Open(datagram); !ok || u.Parse(body) != nil || u.Token != c.token {
+		return nil
+	}
+	if u.Shown != 0 {
+		c.shown(u.Shown)
 		return nil
 	}
 	if u.Shared != (wire.Key{}) && u.To > c.complete && len(u.Deferred) == 0 {
@@ -49,6 +54,8 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		}
 		if err := c.apply(now, u, shared, nil); err != nil {
 			c.Log.Error("cannot apply an update; loading the filter again", "err", err)
+		} else if u.VMsAt != 0 {
+			c.takeAmendment(u)
 		}
 	}
 	if u.Answer != nil {
@@ -60,6 +67,15 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		c.useGrants(now)
 	}
 	return c.link.Seal(b, c.acknowledgement(now, u.Stamp))
+}
+
+// takeAmendment leaves one that it cannot use to a pull.
+func (c *Core) takeAmendment(u *wire.Update) {
+	var m *vm.Amendment
+	if c.vms.wantsAmendment(u.VMsAt) {
+		m, _ = decodeAmendment(u.Amendment)
+	}
+	_ = c.amend(u.VMsAt, m)
 }
 
 // wantEverything has the host pull an update, and every tenant that is behind.
@@ -163,10 +179,10 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	if err := c.toFilter(now, p); err != nil {
 		return err
 	}
-	c.finishLoads(now, p.Loads)
+	c.finishLoads(p.Loads)
 	c.epoch, c.head = p.Epoch, p.To
 	c.settle()
-	c.handOverAgain()
+	c.followLoads()
 	switch {
 	case p.AllRoutes:
 		c.witness.Reset(p.To, entries)
@@ -210,14 +226,14 @@ func (c *Core) toFilter(now time.Time, p *policy.Update) error {
 }
 
 // finishLoads must wait until the filter has taken them, since reports, acknowledgements and a dark host's return all rest on it.
-func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
+func (c *Core) finishLoads(loads []policy.Load) {
 	for _, load := range loads {
 		c.held = append(c.held, load.Tenant)
 	}
 	if len(loads) > 0 {
 		slices.Sort(c.held)
 		c.loading = slices.DeleteFunc(c.loading, func(l loading) bool { return has(c.held, l.tenant) })
-		c.reportAgain(now, true)
+		c.reports.followLoads()
 		c.holder.Hurry() // grants wait to hear of this, and only a request is repeated if it is lost
 	}
 }
@@ -276,7 +292,6 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	if forgotSheds {
 		c.presumeShed()
 	}
-	c.reportAgain(now, false)
 
 	c.keepPeers(m.Panel.Seats)
 	if len(profile.Controllers) > 0 && !slices.Equal(profile.Controllers, c.Saved.Controllers) {

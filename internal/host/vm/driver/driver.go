@@ -23,6 +23,8 @@ type Driver interface {
 	// One is Stopped only if its process and its port are gone.
 	// The agent calls it about once a second, so it must be cheap.
 	List() []vm.Status
+	// Find is List for one VM.
+	Find(id.VM) (vm.Status, bool)
 	// Start returns once the VM can send and receive. The VM is not running when it is called.
 	// ctx bounds the call, not the VM's life.
 	Start(ctx context.Context, spec vm.Spec) error
@@ -36,7 +38,7 @@ type Driver interface {
 
 // Limiter is a Driver that holds VMs to their bandwidth.
 type Limiter interface {
-	// Limit gives the VMs that are plugged in the bandwidth of their specs. It is called with each assignment, and about once a second.
+	// Limit gives the VMs that are plugged in the bandwidth of their specs. It is given each that has changed, and all about once a second.
 	Limit([]vm.Spec)
 }
 

@@ -56,6 +56,8 @@ type refusals struct {
 	Grew  time.Time `json:"grew"`
 }
 
+func (r refusals) lately() bool { return time.Since(r.Grew).Abs() < limitHold }
+
 func (m *metered) List() []vm.Status {
 	list := m.Driver.List()
 	m.mu.Lock()
@@ -81,7 +83,7 @@ func (m *metered) List() []vm.Status {
 			continue
 		}
 		refused[s.ID] = r
-		if time.Since(r.Grew).Abs() < limitHold {
+		if r.lately() {
 			list[i].Mark(vm.AtFlowLimit)
 		}
 	}
@@ -92,6 +94,17 @@ func (m *metered) List() []vm.Status {
 	}
 	m.refused = refused
 	return list
+}
+
+// Find goes by the counters that List last read.
+func (m *metered) Find(v id.VM) (vm.Status, bool) {
+	s, found := m.Driver.Find(v)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s.Phase == vm.Running && m.refused[v].lately() {
+		s.Mark(vm.AtFlowLimit)
+	}
+	return s, found
 }
 
 func (m *metered) Limit(specs []vm.Spec) {

@@ -129,17 +129,31 @@ func (d *Driver) List() []vm.Status {
 	defer d.mu.Unlock()
 	var list []vm.Status
 	for _, v := range slices.Sorted(maps.Keys(d.vms)) {
-		s := vm.Status{ID: v, Boot: d.vms[v].Boot, Phase: vm.Running, Instance: d.vms[v].Instance, Size: d.vms[v].Size}
-		if d.vms[v].lingers {
-			s.Phase, s.Reason = vm.Failed, "it has yet to end"
-		} else if d.vms[v].Stopped {
-			s.Phase = vm.Stopped
-		} else if _, err := PID(d.Dir, v); errors.Is(err, vm.ErrNotRunning) {
-			s.Phase, s.Reason = vm.Crashed, "its first process ended"
-		}
-		list = append(list, s)
+		list = append(list, d.status(v))
 	}
 	return list
+}
+
+// Find implements driver.Driver.
+func (d *Driver) Find(v id.VM) (vm.Status, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, found := d.vms[v]; found {
+		return d.status(v), true
+	}
+	return vm.Status{}, false
+}
+
+func (d *Driver) status(v id.VM) vm.Status {
+	s := vm.Status{ID: v, Boot: d.vms[v].Boot, Phase: vm.Running, Instance: d.vms[v].Instance, Size: d.vms[v].Size}
+	if d.vms[v].lingers {
+		s.Phase, s.Reason = vm.Failed, "it has yet to end"
+	} else if d.vms[v].Stopped {
+		s.Phase = vm.Stopped
+	} else if _, err := PID(d.Dir, v); errors.Is(err, vm.ErrNotRunning) {
+		s.Phase, s.Reason = vm.Crashed, "its first process ended"
+	}
+	return s
 }
 
 // Start implements driver.Driver.

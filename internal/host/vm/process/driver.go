@@ -52,19 +52,33 @@ func (d *Driver) List() []vm.Status {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	list := make([]vm.Status, 0, len(d.vms))
-	for vmID, e := range d.vms {
-		s := vm.Status{ID: vmID, Boot: e.spec.Boot, Instance: e.spec.Instance(), Size: e.spec.Size()}
-		switch {
-		case e.running():
-			s.Phase = vm.Running
-		case e.stopped:
-			s.Phase = vm.Stopped
-		default:
-			s.Phase, s.Reason = vm.Crashed, "its process ended: "+e.cmd.ProcessState.String()
-		}
-		list = append(list, s)
+	for _, e := range d.vms {
+		list = append(list, e.status())
 	}
 	return list
+}
+
+// Find implements driver.Driver.
+func (d *Driver) Find(vmID id.VM) (vm.Status, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.vms[vmID]; e != nil {
+		return e.status(), true
+	}
+	return vm.Status{}, false
+}
+
+func (e *entry) status() vm.Status {
+	s := vm.Status{ID: e.spec.ID, Boot: e.spec.Boot, Instance: e.spec.Instance(), Size: e.spec.Size()}
+	switch {
+	case e.running():
+		s.Phase = vm.Running
+	case e.stopped:
+		s.Phase = vm.Stopped
+	default:
+		s.Phase, s.Reason = vm.Crashed, "its process ended: "+e.cmd.ProcessState.String()
+	}
+	return s
 }
 
 // Start implements driver.Driver.

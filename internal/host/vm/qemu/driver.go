@@ -179,19 +179,31 @@ func (d *Driver) List() []vm.Status {
 	defer d.mu.Unlock()
 	list := make([]vm.Status, 0, len(d.guests))
 	for _, g := range d.guests {
-		r := g.record.Load()
-		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size, Rescue: r.Rescue}
-		for sign, shown := range map[vm.Signs]bool{
-			vm.Arriving: r.Arriving, vm.NoRoom: g.paused.Load(), vm.WritesFail: g.writesFail.Load(),
-			vm.Unplugged: r.Unplugged, vm.DiskWithheld: r.DiskWithheld, vm.BootUnknown: r.unread,
-		} {
-			if shown && r.Phase == vm.Running {
-				status.Mark(sign)
-			}
-		}
-		list = append(list, status)
+		list = append(list, g.status())
 	}
 	return list
+}
+
+// Find implements driver.Driver.
+func (d *Driver) Find(vmID id.VM) (vm.Status, bool) {
+	if g := d.find(vmID); g != nil {
+		return g.status(), true
+	}
+	return vm.Status{}, false
+}
+
+func (g *guest) status() vm.Status {
+	r := g.record.Load()
+	status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size, Rescue: r.Rescue}
+	for sign, shown := range map[vm.Signs]bool{
+		vm.Arriving: r.Arriving, vm.NoRoom: g.paused.Load(), vm.WritesFail: g.writesFail.Load(),
+		vm.Unplugged: r.Unplugged, vm.DiskWithheld: r.DiskWithheld, vm.BootUnknown: r.unread,
+	} {
+		if shown && r.Phase == vm.Running {
+			status.Mark(sign)
+		}
+	}
+	return status
 }
 
 // Start implements driver.Driver. It returns once QEMU runs, not once the guest has booted.
