@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
+	"github.com/palisade-cloud/palisade/internal/lab/lean"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -31,6 +32,10 @@ func (t *tenantReader) read(ctx context.Context, path string, o *ReadOutcome, su
 	defer answers.Put(answer)
 	answer.Reset()
 	err := t.client.Get(ctx, t.path+path, answer)
+	for errors.Is(err, lean.ErrBroken) && ctx.Err() == nil { // The client repeats no download.
+		answer.Reset()
+		err = t.client.Get(ctx, t.path+path, answer)
+	}
 	o.Answered, o.Failed = fleet.Now(), err != nil && (o.List || client.CodeOf(err) != client.CodeNotFound)
 	o.Refused = client.CodeOf(err) == client.CodeOverloaded
 	switch {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
 	"net/http"
@@ -52,18 +53,6 @@ type conn struct {
 	ending                           bool
 }
 
-type stream struct {
-	id     uint32
-	unsent []byte
-	window int
-
-	// The reader has these until done is closed.
-	response http.Response
-	body     body
-	err      error
-	done     chan struct{}
-}
-
 func newConn() *conn {
 	c := &conn{
 		dialled: make(chan struct{}), wake: make(chan struct{}, 1), out: new(bytes.Buffer), streams: map[uint32]*stream{},
@@ -78,10 +67,7 @@ func newConn() *conn {
 // Write is the framer's, which holds mu. It cannot fail, so neither can a frame that is well formed.
 func (c *conn) Write(p []byte) (int, error) {
 	if c.out.Len() == 0 {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
+		raise(c.wake)
 	}
 	return c.out.Write(p)
 }
@@ -109,6 +95,9 @@ func (c *conn) run(silence time.Duration, dial func() (net.Conn, error)) {
 		for err == nil {
 			err = c.read()
 		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF // which no stream takes for the end of its answer
 	}
 	c.mu.Lock()
 	c.endAbove(0, err)
@@ -168,7 +157,7 @@ func (c *conn) open(req *http.Request, body []byte) *stream {
 	if !c.hasRoom.Load() {
 		return nil
 	}
-	s := &stream{id: c.nextID, unsent: body, window: c.streamWindow, done: make(chan struct{})}
+	s := &stream{conn: c, ctx: req.Context(), id: c.nextID, unsent: body, window: c.streamWindow, news: make(chan struct{}, 1)}
 	c.streams[s.id], c.nextID = s, c.nextID+2
 	c.noteRoom()
 
@@ -214,12 +203,12 @@ func (c *conn) noteRoom() {
 	c.hasRoom.Store(!c.ending && len(c.streams) < c.maxStreams && c.nextID < math.MaxInt32)
 }
 
-func (c *conn) cancel(s *stream) {
+func (c *conn) cancel(s *stream, why error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.streams[s.id] != nil {
 		_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel)
-		c.end(s, errors.New("cancelled"))
+		c.end(s, why)
 	}
 }
 
@@ -227,7 +216,7 @@ func (c *conn) end(s *stream, err error) {
 	delete(c.streams, s.id)
 	c.noteRoom()
 	s.unsent, s.err = nil, err
-	close(s.done)
+	raise(s.news)
 }
 
 // endAbove ends the streams that will get no answer, and lets no new one begin.
@@ -263,7 +252,7 @@ func (c *conn) read() error {
 			c.unreturned = 0
 		}
 		if s != nil {
-			s.body.add(f.Data())
+			s.takeData(f.Data())
 			c.endIf(s, f.StreamEnded())
 		}
 	case *http2.RSTStreamFrame:
@@ -299,7 +288,7 @@ func (c *conn) endIf(s *stream, whole bool) {
 	if len(s.unsent) > 0 {
 		_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel)
 	}
-	c.end(s, nil)
+	c.end(s, io.EOF)
 }
 
 func (c *conn) takeSettings(f *http2.SettingsFrame) {

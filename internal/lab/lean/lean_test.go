@@ -86,3 +86,25 @@ func TestACallThatIsCutShortEndsOnBothSides(t *testing.T) {
 		t.Errorf("the next call got %q, %v", got, err)
 	}
 }
+
+func TestAnAnswerWithNoLengthIsReadAsItComes(t *testing.T) {
+	server, transport := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.WriteString(w, "first")
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	})
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	part := make([]byte, 5)
+	if _, err := io.ReadFull(response.Body, part); err != nil || string(part) != "first" {
+		t.Fatalf("got %q, %v", part, err)
+	}
+	server.CloseClientConnections()
+	if _, err := io.ReadAll(response.Body); !errors.Is(err, ErrBroken) {
+		t.Errorf("the rest gave %v", err)
+	}
+}

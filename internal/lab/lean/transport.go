@@ -1,6 +1,6 @@
 // Package lean is an HTTP/2 transport for a load generator. net/http's costs its caller about as much as a request costs a controller.
 //
-// It holds each request and answer whole in memory, keeps no table of headers, and never sends a request again by itself.
+// It holds each request whole in memory, never holds an answer up, keeps no table of headers, and never sends a request again by itself.
 package lean
 
 import (
@@ -29,7 +29,7 @@ type Transport struct {
 	conns map[string][]*conn
 }
 
-// RoundTrip returns once the whole answer has come.
+// RoundTrip returns once the whole answer has come, or its headers if they state no length.
 func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	ctx, body := req.Context(), []byte(nil)
 	if req.Body != nil && req.Body != http.NoBody {
@@ -60,13 +60,7 @@ func (t *Transport) RoundTrip(req *http.Request) (*http.Response, error) {
 		if trace != nil && trace.GotConn != nil {
 			trace.GotConn(httptrace.GotConnInfo{Conn: c.socket})
 		}
-		select {
-		case <-s.done:
-			return s.answer()
-		case <-ctx.Done():
-			c.cancel(s)
-			return nil, ctx.Err()
-		}
+		return s.answer()
 	}
 }
 
