@@ -91,6 +91,7 @@ type run struct {
 	joined time.Duration // how long the hosts took to get their first leases
 	start  record.Time   // of the first phase
 
+	valve   valve
 	readLog fleet.Shelf[ReadOutcome]
 
 	// mu guards all below, and the world from the first phase on.
@@ -110,6 +111,9 @@ type run struct {
 // that could not be finished: a broken promise is in the report.
 func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, rec *record.Record, err error) {
 	r := &run{Options: o, spec: spec, began: time.Now(), board: fault.NewBoard(), world: workload.NewWorld(spec)}
+	if spec.Flood != nil && spec.Flood.Of == workload.Reads && o.Readers > 0 {
+		return nil, nil, errors.New("flood.of: the driver must make a flood's reads itself, so leave out --readers")
+	}
 	r.chooseKinds()
 	err = r.openCache()
 	if r.cache != nil {
@@ -186,6 +190,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	report.setReads(reads)
 	outcomes := r.log.outcomes.TakeAll()
 	r.chargeDetours(outcomes)
+	report.Flood = r.reportFlood(outcomes, reads)
 	rec.Changes = appendChanges(append(rec.Changes, r.log.moves...), outcomes, r.log.edits.TakeAll())
 
 	r.say("reading the final state")
@@ -205,7 +210,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	r.recordFaults(rec, leases)
 	r.recordStalls(rec, stalls, leases)
 	report.setStalls(stalls, rec)
-	r.summarise(report, outcomes, leases)
+	r.summarise(report, outcomes, leases, rec.Lapses)
 	if r.ColdStart {
 		err = r.coldStart(ctx, report)
 	}

@@ -13,14 +13,15 @@ func (r *Report) WriteBrief(w io.Writer) {
 		fmt.Fprintf(w, "phase %d: %s; %.1f cores\n", i, r.Phases[i].brief(), r.Phases[i].Controllers.Cores)
 	}
 	for i, f := range r.Faults {
-		fmt.Fprintf(w, "fault %d: %s, bystanders %v, after 12 s %v, on return %v; recovered in %v s\n",
-			i, f.brief(), f.accepted().Bystanders.P99, f.After12S.accepted().All.P99, f.Return.accepted().All.P99, f.RecoveredS)
+		fmt.Fprintf(w, "fault %d: %s, bystanders %v, after 12 s %v, on return %v; lasted %.1f s, %d leases lost, recovered in %v s\n",
+			i, f.brief(), f.accepted().Bystanders.P99, f.After12S.accepted().All.P99, f.Return.accepted().All.P99, f.LastedS, f.LeasesLost, f.RecoveredS)
 	}
 	fmt.Fprintf(w, "all: %s; send lag %v\n", r.brief(), r.Changes.SendLagP99Ms)
 	if len(r.NotEnforced) > 0 {
 		fmt.Fprintln(w, "not enforced:", r.NotEnforced)
 	}
 	r.Reads.write(w)
+	r.Flood.write(w)
 	r.StagesMs.write(w)
 	fmt.Fprintf(w, "cores: controllers %.2f (busiest %.2f, %d MB), workers %.1f (busiest %.2f), driver %.2f; %d updates/s\n",
 		r.Controllers.Cores, r.Controllers.BusiestCores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.BusiestCores, r.Driver.Cores, r.UpdatesPerS)

@@ -31,6 +31,7 @@ type outcome struct {
 	kind          workload.Kind
 	large, probed bool
 	overloaded    bool
+	arrived       workload.Arrival
 	// repeat says that it stands in for a refused delete, and was no arrival of its own.
 	repeat bool
 }
@@ -123,14 +124,18 @@ func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup
 		}
 	})
 	send := func(a workload.Arrival, o outcome) {
-		o.phase, o.tenant = int32(a.Phase), workload.None
-		if c, request := r.draw(a, &o); c != nil {
-			callers.start(func() {
-				if a := r.makeChange(ctx, answering, c, request, o); ctx.Err() == nil {
-					answers <- a
-				}
-			})
+		o.phase, o.tenant, o.arrived = int32(a.Phase), workload.None, a
+		c, request := r.draw(a, &o)
+		if c == nil {
+			r.valve.answered(a.Of(), a.Phase, false)
+			return
 		}
+		callers.start(func() {
+			over := r.makeChange(ctx, answering, c, request, o)
+			if r.valve.answered(a.Of(), a.Phase, over.state == record.Enforced); ctx.Err() == nil {
+				answers <- over
+			}
+		})
 	}
 	// Refused deletes are made up for, one beside each later delete. Otherwise the pool would run dry, and creates wait for addresses.
 	var lastDelete workload.Arrival
@@ -147,8 +152,11 @@ func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup
 		if !pace.until(ctx, due) {
 			return
 		}
+		if !r.valve.passes(a.Of(), a.Phase) {
+			continue
+		}
 		send(a, outcome{due: due})
-		if a.Deletes() {
+		if a.Of() == workload.Deletes {
 			if lastDelete = a; r.owesDeletes() {
 				send(a, outcome{due: due, repeat: true})
 			}

@@ -31,7 +31,7 @@ func BenchmarkDriver(b *testing.B) {
 			for b.Loop() {
 				r := idleRun(b, server, rate)
 				var flying sync.WaitGroup
-				r.start = fleet.Now()
+				r.start, r.valve.spec = fleet.Now(), r.spec
 				r.sendChanges(b.Context(), b.Context(), &flying)
 				flying.Wait()
 				load := r.loadOf(r.log.outcomes.TakeAll(), func(o *outcome) bool { return o.due > r.start+second })

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
@@ -43,7 +45,7 @@ func (r *run) warmStubs(ctx context.Context) error {
 	return err
 }
 
-// startHosts starts them all at once, and returns once every one holds a lease.
+// startHosts returns once every one holds a lease. They start all at once, but after a cold load in turn.
 // Those that are meant to be witnesses go ahead, since the oldest sessions get the seats.
 func (r *run) startHosts(ctx context.Context) error {
 	first := r.conditions()
@@ -60,10 +62,14 @@ func (r *run) startHosts(ctx context.Context) error {
 		}
 	}
 	defer func(began time.Time) { r.joined = time.Since(began) }(time.Now())
-	if err := tell(ctx, r.workers, "Impose", first); err != nil {
-		return err
+	how := "Impose"
+	if r.loadsCold() {
+		how = "JoinInTurn"
 	}
-	return r.awaitHosts(ctx, r.live, 0)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return tell(ctx, r.workers, how, first) })
+	group.Go(func() error { return r.awaitHosts(ctx, r.live, 0) })
+	return group.Wait()
 }
 
 // awaitHosts returns once so many hosts hold a lease, and run so many VMs.

@@ -39,6 +39,7 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	if len(r.readers) > 0 {
 		r.start = r.start.Add(orderLead)
 	}
+	r.valve.spec, r.valve.start = r.spec, r.start
 
 	answering, giveUp := context.WithCancel(ctx)
 	defer giveUp()

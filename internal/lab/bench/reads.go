@@ -54,11 +54,15 @@ func (r *run) sendReads(ctx context.Context) error {
 			if !pace.until(ctx, batch[i].At) {
 				return nil
 			}
+			if !r.valve.passes(workload.Reads, batch[i].Phase) {
+				continue
+			}
 			callers.start(func() {
 				outcome, nonsense := r.names.makeRead(ctx, &batch[i])
 				if nonsense != nil {
 					r.fail(nonsense)
 				}
+				r.valve.answered(workload.Reads, batch[i].Phase, !outcome.Failed)
 				r.readLog.Put(outcome)
 			})
 		}

@@ -26,13 +26,14 @@ type Report struct {
 	Rig    Rig    `json:"rig"`
 	// LoadS is the time until every VM ran.
 	LoadS float64 `json:"load_s"`
-	// JoinS is the part of it from the start of all agents at once until each host held a lease.
+	// JoinS is the part of it from the start of the agents until each host held a lease.
 	JoinS float64 `json:"join_s"`
 	// ColdStartS, if it was asked for, is the time from a power cut of every node until every VM ran again.
 	ColdStartS float64 `json:"cold_start_s,omitempty"`
 	Load
 	Reads    *Reads       `json:"reads,omitempty"`
 	StagesMs *StageReport `json:"stages_ms,omitempty"`
+	Flood    *FloodReport `json:"flood,omitempty"`
 	// NotEnforced counts the changes that were not enforced, by cause.
 	NotEnforced map[string]int `json:"not_enforced,omitempty"`
 
@@ -177,6 +178,10 @@ type PhaseReport struct {
 type FaultReport struct {
 	Kind    workload.FaultKind `json:"kind"`
 	Targets string             `json:"targets"`
+	// LastedS is how long it was in full effect.
+	LastedS float64 `json:"lasted_s"`
+	// LeasesLost counts the leases of any hosts, healthy or not, that lapsed during it or within 15 s of its end.
+	LeasesLost int `json:"leases_lost"`
 	Load
 	// After3S leaves out the first seconds, in which work is still moving off the faulty node.
 	After3S Load `json:"after_3s"`
@@ -269,7 +274,7 @@ func (r *run) isBystander(o *outcome) (is bool) {
 	return is
 }
 
-func (r *run) summarise(report *Report, outcomes []outcome, leases [][]fleet.Lease) {
+func (r *run) summarise(report *Report, outcomes []outcome, leases [][]fleet.Lease, lapses []record.Span) {
 	for _, f := range r.faults {
 		for _, p := range r.log.placements {
 			if f.lasts(p.at) && slices.Contains(f.hosts, p.host) {
@@ -289,7 +294,9 @@ func (r *run) summarise(report *Report, outcomes []outcome, leases [][]fleet.Lea
 	report.Faults = []FaultReport{}
 	for i := range r.faults {
 		f := &r.faults[i]
+		lost := slices.DeleteFunc(slices.Clone(lapses), func(l record.Span) bool { return l.From < f.beginning || l.From > f.undone.Add(15*time.Second) })
 		report.Faults = append(report.Faults, FaultReport{
+			LastedS: round(f.undoing.Sub(f.begun).Seconds()), LeasesLost: len(lost),
 			Kind: f.Kind, Targets: f.describeTargets(), RecoveredS: figure(r.recovery(f, leases), time.Second),
 			Load:     r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) }),
 			After3S:  r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) && o.due >= f.beginning.Add(3*time.Second) }),

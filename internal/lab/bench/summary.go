@@ -72,9 +72,10 @@ func (r *Report) WriteSummary(w io.Writer) {
 
 	fmt.Fprintln(w)
 	r.Reads.write(w)
+	r.Flood.write(w)
 	r.StagesMs.write(w)
 	for i, f := range r.Faults {
-		fmt.Fprintf(w, "fault %d, %s of %s: seconds to recover: %v\n", i, f.Kind, f.Targets, f.RecoveredS)
+		fmt.Fprintf(w, "fault %d, %s of %s: %d leases lost; seconds to recover: %v\n", i, f.Kind, f.Targets, f.LeasesLost, f.RecoveredS)
 	}
 	fmt.Fprintf(w, "hosts received %d updates a second\n", r.UpdatesPerS)
 	fmt.Fprintf(w, "cores (and MB of the largest process): controllers %.2f (%d), workers %.2f (%d), driver %.2f (%d)\n",

@@ -23,7 +23,7 @@ import (
 )
 
 // Protocol is the version of the calls between a driver and its parts.
-const Protocol = 7
+const Protocol = 8
 
 // Now reads the monotonic clock that all processes of a machine share.
 func Now() record.Time {

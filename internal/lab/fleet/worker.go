@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"os"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -207,6 +209,38 @@ func (w *Worker) Impose(all fault.Conditions, _ *None) error {
 	return w.eachHost(func(number record.Host, h host) error {
 		return errors.Join(w.ctx.Err(), h.become(all.Hosts[number]))
 	})
+}
+
+// joinsAtOnce is how many of a worker's hosts may be starting. Thousands would starve each other, and lose their first leases.
+const joinsAtOnce = 100
+
+// JoinInTurn stands in for the first Impose. It returns once every host has had a lease.
+func (w *Worker) JoinInTurn(all fault.Conditions, _ *None) error {
+	w.board.Post(all)
+	group, ctx := errgroup.WithContext(w.ctx)
+	group.SetLimit(joinsAtOnce)
+	for _, number := range slices.Sorted(maps.Keys(w.hosts)) {
+		group.Go(func() error {
+			h := w.hosts[number]
+			err := w.withHosts(ctx, func() error { return h.become(fault.Condition{}) })
+			for s := (Status{}); err == nil && s.Leased == 0; {
+				time.Sleep(50 * time.Millisecond)
+				err = w.withHosts(ctx, func() error { return h.status(&s) })
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// withHosts does nothing once ctx has ended.
+func (w *Worker) withHosts(ctx context.Context, do func() error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return do()
 }
 
 // Settle collects the garbage of the first load.

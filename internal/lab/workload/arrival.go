@@ -14,9 +14,6 @@ type Arrival struct {
 	job   bool
 }
 
-// Deletes tells whether it is of a VM's deletion.
-func (a Arrival) Deletes() bool { return a.kind == VMDelete }
-
 // Arrivals yields the Poisson arrivals of all phases, in order. They depend on
 // the seed alone, never on how the cluster answers.
 func (s *Spec) Arrivals() iter.Seq[Arrival] {

@@ -40,6 +40,7 @@ type Spec struct {
 	// Phases start once the first policy is enforced.
 	Phases []Phase `json:"phases" minItems:"1" nullable:"false"`
 	Faults []Fault `json:"faults" required:"false"`
+	Flood  *Flood  `json:"flood" required:"false"`
 }
 
 // Fleet sizes the machines.

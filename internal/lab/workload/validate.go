@@ -64,7 +64,7 @@ func (s *Spec) validate() error {
 			return fmt.Errorf("faults[%d].%w", i, err)
 		}
 	}
-	return nil
+	return s.Flood.validate(s.Phases)
 }
 
 // others gives how many tenants are not among the largest, and their VMs.
@@ -182,7 +182,7 @@ func (o Override) Apply(s *Spec) error {
 		}
 	}
 	if len(o.Sweep) > 0 {
-		s.Phases = slices.Repeat(s.Phases[:1], len(o.Sweep))
+		s.Phases, s.Flood = slices.Repeat(s.Phases[:1], len(o.Sweep)), nil
 		for i, rate := range o.Sweep {
 			s.Phases[i].ChangesPerS = rate
 		}
