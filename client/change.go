@@ -135,7 +135,7 @@ func SentAfter(v Version) WriteOption {
 func IfMatch(etag string) WriteOption { return func(o *writeOptions) { o.ifMatch = &etag } }
 
 // OnProgress calls f, on the caller's goroutine, a few times a second until a committed change is enforced,
-// and then every few seconds while its VMs are waited for.
+// and then every few seconds while its VMs are waited for. It is called less often while hundreds of changes wait at a controller.
 func OnProgress(f func(*Change)) WriteOption { return func(o *writeOptions) { o.onProgress = f } }
 
 func optionsOf(opts []WriteOption) *writeOptions {
@@ -151,9 +151,8 @@ func (o *writeOptions) applyTo(r *call) {
 	r.date, r.keepsDate = o.sentAfter, o.sentAfter != nil
 }
 
-// hold is how long one request waits, after so many earlier ones. It is short, so that a slow rollout can be told from a
-// controller that has stopped answering. It grows, so that the changes behind a dead host do not multiply the requests.
-// A wait for VMs is never cut into short ones, since it has no progress to show.
+// hold is how long a request waits for its first answer, after so many earlier requests. It is short, so that the caller
+// soon learns that its change is committed. It grows, so that waits which keep breaking off do not multiply the requests.
 func (o *writeOptions) hold(earlier int, reached Stage) time.Duration {
 	if o.onProgress != nil && reached != Enforced {
 		return 200 * time.Millisecond
@@ -163,6 +162,13 @@ func (o *writeOptions) hold(earlier int, reached Stage) time.Duration {
 
 // firstHold is the wait that Config.AttemptTimeout leaves room for.
 const firstHold = time.Second
+
+func (o *writeOptions) follow() string {
+	if o.onProgress != nil {
+		return FollowProgress
+	}
+	return FollowStages
+}
 
 // write commits a change and waits for it. Once it is known to be committed,
 // the Change is returned even beside an error.
@@ -176,12 +182,12 @@ func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change
 	if o.noWait {
 		r.path += next + "wait=committed"
 	} else {
-		r.path += next + "timeout=" + o.hold(0, Committed).String()
+		r.path, r.follow = r.path+next+"timeout="+o.hold(0, Committed).String(), o.follow()
 	}
 	change, err := fetch[Change](ctx, c, r)
 	if e, ok := errors.AsType[*Error](err); ok && e.Change != nil {
 		if e.Code == CodeWaitTimeout {
-			return c.wait(ctx, e.Change, o, r.thread)
+			return c.wait(ctx, e.Change, o, r.thread, e.rest)
 		}
 		return e.Change, err
 	}
@@ -192,25 +198,40 @@ func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change
 // running. If ctx ends first, the error has CodeWaitTimeout and says what the
 // change was waiting for. The Change is never nil.
 func (c *Client) Wait(ctx context.Context, change *Change, opts ...WriteOption) (*Change, error) {
-	return c.wait(ctx, change, optionsOf(opts), new(thread))
+	return c.wait(ctx, change, optionsOf(opts), new(thread), nil)
 }
 
-func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *thread) (*Change, error) {
+// wait reads the rest of an answer, if there is one, and asks again only if that ends too soon.
+func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *thread, rest *following) (*Change, error) {
+	defer func() {
+		if rest != nil {
+			rest.end()
+		}
+	}()
 	path := "/v1"
 	if change.Tenant != "" {
 		path = c.Tenant(change.Tenant).path
 	}
 	path += "/changes/" + strconv.FormatUint(uint64(change.Version), 10)
-	for asked := 1; !change.Done(); asked++ {
+	for asked := 0; !change.Done(); {
 		if o.onProgress != nil {
 			o.onProgress(change)
 		}
-		hold := o.hold(asked, change.Stage)
-		query := url.Values{"timeout": {hold.String()}, "epoch": {string(change.Epoch)}}
-		next, err := fetch[Change](ctx, c, call{method: http.MethodGet, path: withQuery(path, query), thread: t, slow: max(hold-firstHold, 0)})
-		e, _ := errors.AsType[*Error](err)
-		if e != nil && e.Change != nil {
-			next = e.Change
+		var next *Change
+		var err error
+		if rest != nil {
+			if next, err = rest.next(); err != nil {
+				rest.end()
+				rest = nil
+			}
+		} else {
+			asked++
+			hold := o.hold(asked, change.Stage)
+			query := url.Values{"timeout": {hold.String()}, "epoch": {string(change.Epoch)}}
+			next, err = fetch[Change](ctx, c, call{method: http.MethodGet, path: withQuery(path, query), thread: t, follow: o.follow(), slow: max(hold-firstHold, 0)})
+			if e, ok := errors.AsType[*Error](err); ok {
+				next, rest = e.Change, e.rest
+			}
 		}
 		if next != nil {
 			next.Results = change.Results
@@ -221,7 +242,7 @@ func (c *Client) wait(ctx context.Context, change *Change, o *writeOptions, t *t
 		case ctx.Err() != nil:
 			message := fmt.Sprintf("stopped waiting for version %d, which is committed and will take effect: %s", change.Version, change.Summary())
 			return change, &Error{Status: http.StatusGatewayTimeout, Code: CodeWaitTimeout, Message: message, Change: change, cause: ctx.Err()}
-		case CodeOf(err) != CodeWaitTimeout:
+		case CodeOf(err) != CodeWaitTimeout && !errors.Is(err, errBrokenOff):
 			return change, err
 		}
 	}

@@ -66,8 +66,9 @@ type Error struct {
 	InDoubt bool `json:"-"`
 
 	cause   error
-	foreign bool // it came from a proxy
-	unsent  bool // no byte of the request left
+	foreign bool       // it came from a proxy
+	unsent  bool       // no byte of the request left
+	rest    *following // of a wait that goes on
 }
 
 func (e *Error) Error() string {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -57,6 +58,7 @@ type call struct {
 	key          string
 	ifMatch      *string
 	slow         time.Duration // how much longer than usual the answer may take
+	follow       string        // FollowHeader
 	thread       *thread       // optional
 	onlyReads    bool          // though it is a POST
 	noRetry      bool          // after a 429
@@ -233,11 +235,22 @@ func (c *Client) stayAway(ctx context.Context, pause time.Duration, after *Error
 	return sleep(ctx, pause)
 }
 
-func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte, first bool) *Error {
+func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte, first bool) (failure *Error) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	began, watchdog := time.Now(), c.watch(to, c.cfg.AttemptTimeout+max(r.slow, uploadTime(body)), first, cancel)
-	defer watchdog.stop()
+	var resp *http.Response
+	end := func() {
+		if resp != nil {
+			_ = resp.Body.Close()
+		}
+		watchdog.stop()
+		cancel()
+	}
+	defer func() {
+		if failure == nil || failure.rest == nil {
+			end()
+		}
+	}()
 	// A transport may itself send a request again, and reports only its last try.
 	var tries atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { tries.Add(1) }})
@@ -262,7 +275,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		}
 		req.Header[VersionHeader] = r.date
 	}
-	resp, err := c.http.Do(req)
+	resp, err = c.http.Do(req) //nolint:bodyclose // end does
 	if r.key != "" && tries.Load() > 1 {
 		r.doubt()
 	}
@@ -273,7 +286,6 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		}
 		return unreachable(err)
 	}
-	defer func() { _ = resp.Body.Close() }()
 	to.answeredAt.Store(int64(time.Since(c.began)))
 	to.answers.Add(1)
 	if resp.StatusCode == http.StatusTooManyRequests {
@@ -284,6 +296,13 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		c.dated.Store(&dating{version, time.Now()})
 	}
 
+	if r.follow != "" && resp.Header.Get("Content-Type") == LinesType {
+		f := &following{client: c, from: to, lines: bufio.NewReaderSize(resp.Body, 512), watchdog: watchdog, end: end}
+		if timeout := f.first(); timeout != nil {
+			return timeout
+		}
+		return unreachable(io.ErrUnexpectedEOF)
+	}
 	if w, ok := r.out.(io.Writer); ok && resp.StatusCode == http.StatusOK {
 		if sized, ok := w.(interface{ Expect(length int64) }); ok {
 			sized.Expect(resp.ContentLength)
@@ -337,6 +356,9 @@ func (r *call) setHeaders(h http.Header, authorization []string) {
 	}
 	if r.inDoubt {
 		h[InDoubtHeader] = []string{"true"}
+	}
+	if r.follow != "" {
+		h[FollowHeader] = []string{r.follow}
 	}
 	if r.ifMatch != nil {
 		h["If-Match"] = []string{*r.ifMatch}

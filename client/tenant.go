@@ -121,7 +121,7 @@ func (c *Client) deleteTenant(ctx context.Context, path string, opts []WriteOpti
 	}
 	deletion := &Change{Epoch: change.Epoch, Version: change.Version, Stage: Committed}
 	if o := optionsOf(opts); !o.noWait {
-		return c.wait(ctx, deletion, o, t)
+		return c.wait(ctx, deletion, o, t, nil)
 	}
 	return deletion, nil
 }

@@ -98,7 +98,7 @@ func (t *TenantClient) ImportDisk(ctx context.Context, vm VMID, from DiskImport,
 	o := optionsOf(opts)
 	change, err := t.c.upload(ctx, via.at.base+path, from.File, o)
 	if err == nil && !o.noWait {
-		return t.c.wait(ctx, change, o, via)
+		return t.c.wait(ctx, change, o, via, nil)
 	}
 	return change, err
 }

@@ -33,8 +33,10 @@ type watchdog struct {
 	deadline time.Time
 	gap      time.Duration // until the next comparison
 	spared   int
-	silent   bool
-	unfollow func() bool // set while the endpoint may drop the attempt
+	// followsUntil is set once the attempt waits for lines. Until then, any sign of life from the endpoint keeps it.
+	followsUntil time.Time
+	silent       bool
+	unfollow     func() bool // set while the endpoint may drop the attempt
 }
 
 func (c *Client) watch(to *endpoint, patience time.Duration, first bool, end func()) *watchdog {
@@ -54,7 +56,9 @@ func (w *watchdog) wake() {
 	}
 	c, left := w.client, time.Until(w.deadline)
 	if left <= 0 && w.spared < reprieves {
-		w.spared++
+		if time.Now().After(w.followsUntil) {
+			w.spared++
+		}
 		w.deadline = c.began.Add(time.Duration(w.to.answeredAt.Load()) + c.cfg.AttemptTimeout)
 		left = time.Until(w.deadline)
 	}
@@ -68,7 +72,7 @@ func (w *watchdog) wake() {
 	} else if w.spared < reprieves {
 		c.sound(w.to, notice)
 	}
-	if w.spared == 0 {
+	if w.spared == 0 && w.followsUntil.IsZero() {
 		// Only a first attempt is dropped early, so that one which is slow to upload still gets through.
 		if w.first {
 			w.first, w.unfollow = false, context.AfterFunc(w.dropped, w.fire)
@@ -78,6 +82,18 @@ func (w *watchdog) wake() {
 		left = min(left, w.gap)
 	}
 	w.timer.Reset(left)
+}
+
+// follow lets the attempt wait for as long as its controller lives. Only that one is asked for signs of life, and for all such attempts together.
+func (w *watchdog) follow() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, patience := time.Now(), w.client.cfg.AttemptTimeout
+	w.followsUntil, w.deadline, w.spared, w.first = now.Add(MaxHold), now.Add(patience), 0, false
+	if w.unfollow == nil {
+		w.unfollow = context.AfterFunc(w.dropped, w.fire)
+	}
+	w.timer.Reset(patience / 2)
 }
 
 func (w *watchdog) fire() {

@@ -25,6 +25,7 @@ type Caller struct {
 	Request *http.Request
 	header  http.Header // of the response
 	Began   time.Time
+	Unread  time.Duration // from when its first bytes reached this machine until Began
 	Queued  time.Duration // for the log
 	reached milestones
 

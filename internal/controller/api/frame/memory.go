@@ -109,6 +109,8 @@ type answer struct {
 	Begun, Large bool
 	// replaced says that a refusal went in its place.
 	replaced bool
+	// following says that lines have gone before it, and the status with them.
+	following bool
 }
 
 var errAnswerRefused = errors.New("a refusal has replaced the answer")
@@ -154,7 +156,9 @@ func (a *answer) send(parts ...[]byte) error {
 func (a *answer) Begin() bool {
 	if !a.Begun && a.Release() {
 		a.Begun = true
-		a.ResponseWriter.WriteHeader(a.status)
+		if !a.following {
+			a.ResponseWriter.WriteHeader(a.status)
+		}
 	}
 	return !a.replaced
 }

@@ -49,10 +49,13 @@ func newMetrics(s *Server) *metrics {
 	return m
 }
 
-func (m *metrics) enforced(began time.Time) {
+// enforced counts a caller's change.
+func (m *metrics) enforced(c *Caller) {
 	now := time.Now()
-	m.toEnforced.Observe(now.Sub(began).Seconds())
-	m.Recent.add(now, now.Sub(began))
+	took := c.Unread + now.Sub(c.Began)
+	m.toEnforced.Observe(took.Seconds())
+	m.Recent.add(now, took)
+	m.stages.add(c)
 }
 
 // Count adds what an applied command did to the metrics.

@@ -118,6 +118,7 @@ type Server struct {
 	Writes     *admission.Queue
 	unattended *share.Budget
 	Unfinished unfinished
+	vigil      vigil
 	// Yield lets all else that is ready run.
 	Yield func()
 }
@@ -152,6 +153,7 @@ func New(backend Backend, opts Options) *Server {
 		hostsAsked: share.NewBudget(hostsAsked),
 		unattended: share.NewBudget(unattendedChanges),
 	}
+	s.vigil.read = s.ReadFresh
 	s.Metrics = newMetrics(s)
 	s.Huma = huma.NewAPI(humaConfig(), adapter{s})
 	s.servePublic("GET "+console.Path, console.Handler())

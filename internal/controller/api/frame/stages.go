@@ -15,10 +15,10 @@ import (
 var enforcedBuckets = [...]float64{.005, .01, .02, .03, .05, .1, .25, .5, 1, 3, 7, 15, 40, 100, math.Inf(1)}
 
 // The stages of a change. A barrier's includes the commit that ends it.
-var stageNames = [...]string{"request", "queue", "commit", "barrier", "second_barrier"}
+var stageNames = [...]string{"unread", "request", "queue", "commit", "barrier", "second_barrier"}
 
 var stageDesc = prometheus.NewDesc("palisade_change_stage_seconds",
-	"Time that writes which waited here spent in each stage, by the bucket of their whole time to enforced.", []string{"stage", "within"}, nil)
+	"Time that writes made here spent in each stage, by the bucket of their whole time to enforced.", []string{"stage", "within"}, nil)
 
 // milestones are when a change ended its stages. floored is zero unless a second barrier followed.
 type milestones struct{ parsed, committed, floored time.Time }
@@ -42,9 +42,9 @@ func (t *stageTimes) add(c *Caller) {
 	if m.floored.IsZero() {
 		m.floored = now
 	}
-	bucket, _ := slices.BinarySearch(enforcedBuckets[:], now.Sub(c.Began).Seconds())
+	bucket, _ := slices.BinarySearch(enforcedBuckets[:], (c.Unread + now.Sub(c.Began)).Seconds())
 	t[bucket].changes.Add(1)
-	for i, spent := range [...]time.Duration{m.parsed.Sub(c.Began), c.Queued, m.committed.Sub(m.parsed) - c.Queued, m.floored.Sub(m.committed), now.Sub(m.floored)} {
+	for i, spent := range [...]time.Duration{c.Unread, m.parsed.Sub(c.Began), c.Queued, m.committed.Sub(m.parsed) - c.Queued, m.floored.Sub(m.committed), now.Sub(m.floored)} {
 		t[bucket].spent[i].Add(int64(spent))
 	}
 }

@@ -58,6 +58,8 @@ type Goal struct {
 	enforced bool        // known to be
 	// plain says that it is known to ask nothing of any VM, and OfVMs that it may have.
 	plain, OfVMs bool
+	// timed made the change, which the metrics have yet to count.
+	timed *Caller
 }
 
 // Commit submits a command, and waits as the request asks. describe turns the
@@ -79,38 +81,50 @@ func (s *Server) Commit(ctx context.Context, w Waiting, cmd *state.Command,
 	g.Version, g.plain = result.Version, !result.WaitsForVMs && !result.Replayed
 	g.OfVMs = result.WaitsForVMs || len(result.VMs)+len(result.Handled) > 0
 
+	if !result.Replayed {
+		g.timed = c
+		defer s.timeUnattended(&g)
+	}
+	// If the queue used up the hold, every change of an overload would time out.
+	return s.attend(ctx, c, &g, results, c.Queued+hold, waits)
+}
+
+// attend waits for a change as the request asks, and reports on it.
+func (s *Server) attend(ctx context.Context, c *Caller, g *Goal, results []client.EditResult, hold time.Duration, waits bool) (*Reply[client.Change], error) {
 	if waits {
-		// If the queue used up the hold, every change of an overload would cost a second request.
-		ctx, cancel := context.WithDeadline(ctx, c.Began.Add(c.Queued+hold))
+		ctx, cancel := context.WithDeadline(ctx, c.Began.Add(hold))
 		defer cancel()
-		if s.awaitEnforced(ctx, &g) {
-			if !result.Replayed {
-				s.Metrics.enforced(c.Began)
-				s.Metrics.stages.add(c)
-			}
-			s.awaitVMs(ctx, c, &g)
-			return s.report(c, &g, results, waits)
+		if s.awaitEnforced(ctx, g) {
+			s.awaitVMs(ctx, c, g)
 		}
 	}
-	if !result.Replayed {
-		s.timeUnattended(c, g)
+	out, err := s.report(c, g, results, waits)
+	if change := timedOut(err); change != nil && c.follows() && ctx.Err() == nil {
+		s.follow(ctx, c, g, change)
+		return s.report(c, g, results, waits)
 	}
-	return s.report(c, &g, results, waits)
+	return out, err
 }
 
 // timeUnattended times a change that no request is left to wait for. Leaving
 // those out would drop the slowest changes from the metrics.
-func (s *Server) timeUnattended(c *Caller, g Goal) {
-	account, began := c.holder(), c.Began
+func (s *Server) timeUnattended(g *Goal) {
+	if g.timed == nil {
+		return
+	}
+	account := g.timed.holder()
 	if !s.unattended.Take(account, 1) {
 		return
 	}
+	// The request's own memory is no longer charged for, so only its times are kept.
+	c := &Caller{Began: g.timed.Began, Unread: g.timed.Unread, Queued: g.timed.Queued, reached: g.timed.reached}
+	rest := &Goal{Tenant: g.Tenant, Version: g.Version, Affected: g.Affected, timed: c}
 	go func() {
 		defer s.unattended.Return(account, 1)
-		ctx, cancel := context.WithTimeout(context.Background(), slowestTimed)
+		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), CallerKey{}, c), slowestTimed)
 		defer cancel()
-		if s.awaitEnforced(ctx, &g) || ctx.Err() != nil {
-			s.Metrics.enforced(began)
+		if !s.awaitEnforced(ctx, rest) && ctx.Err() != nil {
+			s.Metrics.enforced(c)
 		}
 	}()
 }
@@ -121,20 +135,16 @@ func (s *Server) Resume(ctx context.Context, w Waiting, g *Goal) (*Reply[client.
 	if err != nil {
 		return nil, err
 	}
-	c := CallerOf(ctx)
-	if waits {
-		ctx, cancel := context.WithDeadline(ctx, c.Began.Add(hold))
-		defer cancel()
-		if s.awaitEnforced(ctx, g) {
-			s.awaitVMs(ctx, c, g)
-		}
-	}
-	return s.report(c, g, nil, waits)
+	return s.attend(ctx, CallerOf(ctx), g, nil, hold, waits)
 }
 
 func (s *Server) awaitEnforced(ctx context.Context, g *Goal) bool {
 	await := func(t id.Tenant) bool { return s.Backend.AwaitEnforced(ctx, t, g.Version) == nil }
 	g.enforced = await(g.Tenant) && !slices.ContainsFunc(g.Affected, func(t id.Tenant) bool { return !await(t) })
+	if g.enforced && g.timed != nil {
+		s.Metrics.enforced(g.timed)
+		g.timed = nil
+	}
 	return g.enforced
 }
 
