@@ -109,7 +109,7 @@ func checkKept(t *testing.T, old *handover.State, s *state.State) {
 	}
 	for _, was := range old.VMs {
 		v := s.VM(id.Tenant(was.Tenant), state.VMRef{Name: was.Name})
-		if v == nil || v.ID != id.VM(was.ID) || v.Host != id.Host(was.Host) || v.Disk != id.Disk(was.Disk) || len(v.Groups) != len(was.Groups) || s.Holder(v.Addr) != v {
+		if v == nil || v.ID != id.VM(was.ID) || v.Host != id.Host(was.Host) || v.Disk != id.Disk(was.Disk) || len(v.Groups) != len(was.Groups) || s.HolderID(v.Tenant, v.Addr) != v.ID {
 			t.Errorf("%+v has become %+v", was, v)
 		}
 	}

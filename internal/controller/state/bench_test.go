@@ -6,12 +6,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -37,7 +37,7 @@ func kestrel(b *testing.B) (*fixture, []id.Tenant) {
 		tenants = append(tenants, f.tenant)
 	}
 	f.clear(tenants...)
-	for _, v := range store.ByKey(&f.StoredVMs) {
+	for _, v := range slices.Collect(f.AllVMs()) {
 		f.report(v, vm.Running, "")
 	}
 	f.tenant, f.log = large, nil

@@ -103,7 +103,7 @@ func TestRulesAreASetInEachGroup(t *testing.T) {
 	f.change(change.Edit{RemoveRule: &change.RemoveRule{Group: named("g"), ID: made.Rules[0]}}, change.Edit{SetRules: &change.SetRules{Group: named("h"), Rules: []model.RuleSpec{{Rule: before.Rules[0]}}}})
 	equal(t, "the other copy, while the removal rolls out", f.judge("a", "b", 0), policy.Allow)
 	equal(t, "port zero is one port", f.judge("a", "b", 1), policy.NoIngressRule)
-	equal(t, "a group set to what it was", f.group("h"), before)
+	alike(t, "a group set to what it was", f.group("h"), before)
 }
 
 func TestGroupsThatReferToEachOther(t *testing.T) {

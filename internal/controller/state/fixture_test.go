@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
@@ -259,4 +263,32 @@ func removeMember(g, v string) change.Edit {
 }
 func renameGroup(g, name string) change.Edit {
 	return change.Edit{UpdateGroup: &change.UpdateGroup{Group: named(g), Name: &name}}
+}
+
+// alike is equal for records, of which each read is a new copy.
+func alike[T any](t testing.TB, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s: got %+v, want %+v", what, got, want)
+	}
+}
+
+func hasVM(vms []*model.VM, v *model.VM) bool {
+	return slices.ContainsFunc(vms, func(other *model.VM) bool { return other.ID == v.ID && reflect.DeepEqual(other, v) })
+}
+
+func allGroups(s *store.View) (groups []*model.Group) {
+	for _, t := range store.ByKey(&s.StoredTenants) {
+		for _, g := range t.GroupNames().IDs() {
+			groups = append(groups, t.Group(g))
+		}
+	}
+	return groups
+}
+
+func namesIn[ID id.VM | id.Group](index store.Names[ID]) (names []string) {
+	for name := range index.From("") {
+		names = append(names, name)
+	}
+	return names
 }

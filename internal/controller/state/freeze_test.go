@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -40,10 +39,9 @@ func checkFrozen(t testing.TB, guard *cowtest.Guard, s *Live) {
 
 func TestTheFixtureCatchesAWriteToWhatAFrozenCopyShares(t *testing.T) {
 	for field, write := range map[string]func(f *fixture){
-		"Tenants": func(f *fixture) { f.StoredTenants.Get(f.tenant).PolicyVersion++ },
-		"Hosts":   func(f *fixture) { f.StoredHosts.Get(f.hostIDs[0]).Cordoned = true },
-		"Groups":  func(f *fixture) { f.Group(f.tenant, model.GroupRef{Name: "default"}).Rules[0].Hi-- },
-		"VMs":     func(f *fixture) { f.VM(f.tenant, model.VMRef{Name: "a"}).Groups[0]++ },
+		"Tenants":       func(f *fixture) { f.StoredTenants.Get(f.tenant).PolicyVersion++ },
+		"Hosts":         func(f *fixture) { f.StoredHosts.Get(f.hostIDs[0]).Cordoned = true },
+		"StoredTenants": func(f *fixture) { f.StoredTenants.Get(f.tenant).PackedVM(f.vm("a").ID)[9]++ },
 	} {
 		f := newFixture(t, 1, "10.0.0.0/24")
 		f.change(createVM("a"))

@@ -46,7 +46,7 @@ type anyCommands struct {
 
 func (r *anyCommands) next() (c apply.Command) {
 	r.owner, r.vm = pick(r.Rand, r.TenantNames.Values()), r.name("v")
-	if v := pick(r.Rand, store.ByKey(&r.StoredVMs)); v != nil && r.IntN(5) > 0 {
+	if v := pick(r.Rand, slices.Collect(r.AllVMs())); v != nil && r.IntN(5) > 0 {
 		r.owner, r.vm = v.Tenant, v.Name
 	}
 	switch n, h := r.IntN(60), r.StoredHosts.Get(r.host()); {
@@ -86,9 +86,9 @@ func (r *anyCommands) likely(of any) any {
 	case id.Disk:
 		return pick(r.Rand, r.StoredDisks.Keys())
 	case id.Group:
-		return pick(r.Rand, t.GroupNames.Values())
+		return pick(r.Rand, t.GroupNames().IDs())
 	case id.VM:
-		return pick(r.Rand, t.VMNames.Values())
+		return pick(r.Rand, t.VMNames().IDs())
 	case id.Version:
 		return id.Version(0)
 	case id.Epoch:

@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -129,7 +128,7 @@ func (d newest) VMAt(t id.Tenant, a policy.Addr) (policy.VM, bool) {
 
 func (d newest) Members(id.Tenant) map[id.Group][]policy.Addr {
 	members := map[id.Group][]policy.Addr{}
-	for _, v := range store.ByKey(&d.StoredVMs) {
+	for _, v := range slices.Collect(d.AllVMs()) {
 		for _, g := range v.Groups {
 			members[g] = append(members[g], v.Addr)
 		}

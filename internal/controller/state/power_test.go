@@ -1,12 +1,12 @@
 package state
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -50,7 +50,7 @@ func TestASweepIsAwaitedEvenIfItsFirstStepAsksNothing(t *testing.T) {
 	f := newFixture(t, 40, "10.0.0.0/20")
 	f.change(createVMs("a", model.SweptAtOnce))
 	f.change(suspendTenant)
-	for _, v := range store.ByKey(&f.StoredVMs) {
+	for _, v := range slices.Collect(f.AllVMs()) {
 		f.report(v, vm.Stopped, "")
 		f.change(change.Edit{StopVM: &model.VMRef{ID: v.ID}})
 	}

@@ -29,7 +29,7 @@ func (r *randomCommands) addGuests() {
 
 // guestCommand is mostly what a working host would say next, so that moves and snapshots get through all their steps.
 func (r *randomCommands) guestCommand() apply.Command {
-	guests := slices.DeleteFunc(store.ByKey(&r.StoredVMs), func(v *model.VM) bool { return v.Disk == 0 })
+	guests := slices.DeleteFunc(slices.Collect(r.AllVMs()), func(v *model.VM) bool { return v.Disk == 0 })
 	v := pick(r.Rand, guests)
 	switch n := r.IntN(20); {
 	case n == 0:
@@ -94,7 +94,7 @@ var guestStages = []string{"copying", "mirroring, live", "handed over", "rescue"
 
 func (r *randomCommands) noteStages(reached map[string]bool) {
 	note := func(stage string, holds bool) { reached[stage] = reached[stage] || holds }
-	for _, v := range r.StoredVMs.All() {
+	for v := range r.AllVMs() {
 		note(v.Transfer.String(), true)
 		note("handed over", v.Second.Former)
 		note("rescue", v.Rescue.Disk() != nil)

@@ -46,7 +46,7 @@ func (r *randomCommands) groupName(t id.Tenant) string {
 	if r.IntN(10) == 0 || t == 0 {
 		return r.name("g")
 	}
-	return pick(r.Rand, r.StoredTenants.Get(t).GroupNames.Keys())
+	return pick(r.Rand, namesIn(r.StoredTenants.Get(t).GroupNames()))
 }
 
 func (r *randomCommands) rule(t id.Tenant) model.RuleSpec {
@@ -69,7 +69,7 @@ func (r *randomCommands) blocks() *change.BlockList {
 func (r *randomCommands) edit(t id.Tenant) change.Edit {
 	g, v := r.groupName(t), model.VMRef{Name: r.name("v")}
 	if t != 0 && r.IntN(10) > 0 {
-		v.Name = pick(r.Rand, r.StoredTenants.Get(t).VMNames.Keys())
+		v.Name = pick(r.Rand, namesIn(r.StoredTenants.Get(t).VMNames()))
 	}
 	var floating policy.Addr
 	if t != 0 {
@@ -124,7 +124,7 @@ func (r *randomCommands) next() apply.Command {
 		}
 		return apply.Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
 	case n < 85:
-		if v := pick(r.Rand, store.ByKey(&r.StoredVMs)); v != nil {
+		if v := pick(r.Rand, slices.Collect(r.AllVMs())); v != nil {
 			return apply.Command{Reports: []model.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Phase(r.IntN(6))}}}}
 		}
 	case n < 88:
@@ -189,7 +189,7 @@ func checkDisks(t *testing.T, s *Live) {
 		equal(t, "a disk in use is its VM's", !d.InUse() || v != nil && v.Disk == d.ID, true)
 	}
 	equal(t, "staged disks", s.Staged.Len(), staged)
-	for _, v := range s.StoredVMs.All() {
+	for v := range s.AllVMs() {
 		equal(t, "a VM has a disk if it has an image or a snapshot", v.Disk != 0, v.Image != "" || v.Snapshot != 0)
 		equal(t, "a VM has a next disk if it is in a transfer", s.Staged.Get(v.NextDisk) != nil, v.Transfer != model.Transfer{})
 		if r := v.Rescue; r != nil && r.SizeMiB != 0 {
@@ -288,11 +288,11 @@ func checkIndexes(t *testing.T, s *Live) {
 	checkDebts(t, s)
 	usage, used, members := checkSnapshots(t, s), map[id.Host]model.Size{}, map[id.Group]int{}
 	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
-	for _, g := range store.ByKey(&s.StoredGroups) {
+	for _, g := range allGroups(s.View) {
 		u := usage[g.Tenant]
 		u.Groups, u.Rules = u.Groups+1, u.Rules+len(g.Rules)
 		usage[g.Tenant] = u
-		equal(t, "group by name", s.Group(g.Tenant, named(g.Name)), g)
+		alike(t, "group by name", s.Group(g.Tenant, named(g.Name)), g)
 		var live []policy.Rule
 		for _, r := range s.StoredLedger.Table(g.Tenant).Rules(g.ID) {
 			if r.To == id.Forever {
@@ -318,7 +318,7 @@ func checkIndexes(t *testing.T, s *Live) {
 			}
 		}
 	}
-	for _, v := range store.ByKey(&s.StoredVMs) {
+	for v := range s.AllVMs() {
 		u := usage[v.Tenant]
 		u.VMs, u.Size = u.VMs+1, u.Plus(v.Taken())
 		u.TextBytes += v.TextBytes()
@@ -327,20 +327,20 @@ func checkIndexes(t *testing.T, s *Live) {
 			used[to] = used[to].Plus(v.Size.WithOverhead())
 		}
 		usage[v.Tenant], used[v.Host] = u, used[v.Host].Plus(v.Footprint())
-		equal(t, "VM by name", s.VM(v.Tenant, model.VMRef{Name: v.Name}), v)
-		equal(t, "VM on its host", slices.Contains(s.VMsOn(s.StoredHosts.Get(v.Host)), v), true)
+		alike(t, "VM by name", s.VM(v.Tenant, model.VMRef{Name: v.Name}), v)
+		equal(t, "VM on its host", hasVM(s.VMsOn(s.StoredHosts.Get(v.Host)), v), true)
 		spans := s.StoredLedger.Table(v.Tenant).Spans(v.Addr)
 		last := spans[len(spans)-1]
 		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.GroupsInForce()), true)
 		equal(t, "the ledger has its floating address", last.Floating, v.Floating)
-		equal(t, "VM by address", s.Holder(v.Addr), v)
+		alike(t, "VM by address", s.Holder(v.Addr), v)
 		if v.Floating != 0 {
-			equal(t, "VM by floating address", s.Holder(v.Floating), v)
+			alike(t, "VM by floating address", s.Holder(v.Floating), v)
 			equal(t, "a floating address is its tenant's", s.FindFloating(v.Floating).Tenant, v.Tenant)
 		}
 		for _, g := range v.Groups {
 			members[g]++
-			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", s.StoredVMs.Len()).Items, v), true)
+			equal(t, "member listed", hasVM(s.Members(v.Tenant, g, "", s.VMCount()).Items, v), true)
 		}
 	}
 	unheld, floatingIn := s.Floating.Len(), map[policy.Addr]id.Tenant{}
@@ -374,7 +374,7 @@ func checkIndexes(t *testing.T, s *Live) {
 			}
 		}
 	}
-	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.StoredVMs.Len())
+	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.VMCount())
 	for _, tenant := range s.StoredTenants.All() {
 		u, blocked, inLedger := usage[tenant.ID], map[policy.Block]bool{}, map[policy.Block]bool{}
 		for b := range tenant.Blocks.All() {
@@ -395,17 +395,18 @@ func checkIndexes(t *testing.T, s *Live) {
 			u.DiskMiB += d.SizeMiB * model.CountTrue(d.Replaced && d.Tenant == tenant.ID)
 		}
 		equal(t, "usage", tenant.Usage, u)
-		equal(t, "names", [2]int{tenant.VMNames.Len(), tenant.GroupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
+		equal(t, "names", [2]int{len(tenant.VMNames().IDs()), len(tenant.GroupNames().IDs())}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
 		for _, a := range s.Awaited.Get(tenant.ID) {
 			equal(t, "a record that waits is enforced", s.Enforced(tenant.ID, a.Version), false)
 		}
 	}
-	for g, use := range s.GroupUses.All() {
-		equal(t, "members", use.Members.Len(), members[g])
-		equal(t, "referrers", maps.Equal(maps.Collect(use.Referrers.All()), referrers[g]), true)
-		delete(referrers, g)
+	for _, g := range allGroups(s.View) {
+		tenant := s.StoredTenants.Get(g.Tenant)
+		equal(t, "members", [2]int{tenant.MemberCount(g.ID), len(s.Members(g.Tenant, g.ID, "", s.VMCount()).Items)}, [2]int{members[g.ID], members[g.ID]})
+		equal(t, "referrers", maps.Equal(maps.Collect(tenant.Referrers(g.ID)), referrers[g.ID]), true)
+		equal(t, "a group's owner", s.OwnerOfGroup(g.ID), g.Tenant)
 	}
-	equal(t, "referrers not indexed", len(referrers), 0)
+	equal(t, "groups", s.Counts().Groups, len(allGroups(s.View)))
 	var open []store.Slot
 	for _, h := range s.StoredHosts.All() {
 		equal(t, "host's use", h.Used, used[h.ID])

@@ -162,7 +162,7 @@ func (r *randomCommands) addBounds(c *change.Change) {
 // checkBounds compares the VMs' records in pairs, and then the indexes with them. It returns how many have bounds.
 func checkBounds(t *testing.T, s *Live) (bounded int) {
 	t.Helper()
-	vms, members, seats, down := store.ByKey(&s.StoredVMs), 0, 0, map[model.Status]int{}
+	vms, members, seats, down := slices.Collect(s.AllVMs()), 0, 0, map[model.Status]int{}
 	for _, v := range vms {
 		bounded, members = bounded+model.CountTrue(v.IsBounded()), members+model.CountTrue(v.Spread.Group != "")
 		status, _ := s.Status(v)

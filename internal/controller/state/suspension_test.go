@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -81,7 +80,7 @@ func TestALargeTenantIsSweptInStepsThatItsWriteWaitsFor(t *testing.T) {
 	obey := func() (stopped int) {
 		f.clear(f.tenant)
 		var reports []model.VMReport
-		for _, v := range store.ByKey(&f.StoredVMs) {
+		for _, v := range slices.Collect(f.AllVMs()) {
 			seen := vm.Running
 			if v.Stopped {
 				seen = vm.Stopped

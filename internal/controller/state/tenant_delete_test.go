@@ -34,7 +34,7 @@ func TestALargeTenantIsDeletedInSteps(t *testing.T) {
 	}
 
 	first := f.must(f.tenantDeletion())
-	equal(t, "VMs left", f.StoredVMs.Len(), all-model.SweptAtOnce)
+	equal(t, "VMs left", f.VMCount(), all-model.SweptAtOnce)
 	equal(t, "the answer waits", first.WaitsForVMs, true)
 	equal(t, "its token", f.Token(token), nil)
 	f.clear(f.tenant)
@@ -49,7 +49,7 @@ func TestALargeTenantIsDeletedInSteps(t *testing.T) {
 		f.clear(f.tenant)
 		f.Live = reload(t, f.Live)
 		f.must(apply.Command{PowerSweep: f.NextPowerSweep(0)})
-		equal(t, "VMs left", f.StoredVMs.Len(), left)
+		equal(t, "VMs left", f.VMCount(), left)
 	}
 	equal(t, "tenants and sweeps left", f.StoredTenants.Len()+f.PowerSweeps.Len(), 0)
 	f.Live = reload(t, f.Live)

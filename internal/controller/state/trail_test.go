@@ -69,12 +69,12 @@ var shownKinds = []shownKind{
 		func(s *store.View, v *model.VM) any {
 			return []any{recordOf(s, nil, []model.Diff[model.VM]{{After: v}}).VMs[0]}
 		},
-		func(s *store.View) []*model.VM { return store.ByKey(&s.StoredVMs) }, func(v *model.VM) any { return v.ID }),
+		func(s *store.View) []*model.VM { return slices.Collect(s.AllVMs()) }, func(v *model.VM) any { return v.ID }),
 	kindOf("Groups", "Tenant Created Version RuleDescriptions Ends", // descriptions and ends show only beside their rules
 		func(s *store.View, g *model.Group) any {
 			return recordOf(s, []model.Diff[model.Group]{{After: g}}, nil).Groups[0]
 		},
-		func(s *store.View) []*model.Group { return store.ByKey(&s.StoredGroups) }, func(g *model.Group) any { return g.ID }),
+		allGroups, func(g *model.Group) any { return g.ID }),
 	kindOf("Blocks", "Grace Owed Extends", func(_ *store.View, b *model.Block) any { return model.BlockChange{After: new(b.Shown())} },
 		func(s *store.View) (all []*model.Block) {
 			for _, t := range store.ByKey(&s.StoredTenants) {
@@ -128,7 +128,7 @@ var shownKinds = []shownKind{
 }
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
-	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts Clock KeyTicks KeyDates LongAnswers Audit Operations Debts Disks Chores format1Part " +
+	const noEffects = "Header Layout End Ledger Requests Receipts RecentReceipts UndatedReceipts Clock KeyTicks KeyDates LongAnswers Audit Operations Debts Disks Chores format1Part " +
 		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure Results Fingerprints Revision"
 	for _, stored := range []reflect.Type{reflect.TypeFor[save.Part](), reflect.TypeFor[save.Header]()} {
 		for field := range stored.Fields() {
@@ -182,7 +182,7 @@ func watchTrail(t testing.TB, s *Live, c *apply.Command) func([]model.Record) {
 		return func([]model.Record) {}
 	}
 	small := func() bool {
-		return s.StoredVMs.Len()+s.RuleCount+s.StoredGroups.Len()+s.StoredTokens.Len()+s.StoredHosts.Len()+s.StoredTenants.Len() <= 100 &&
+		return s.VMCount()+s.RuleCount+s.Counts().Groups+s.StoredTokens.Len()+s.StoredHosts.Len()+s.StoredTenants.Len() <= 100 &&
 			!slices.ContainsFunc(store.ByKey(&s.StoredTenants), func(t *store.TenantEntry) bool { return t.Usage.Blocks+t.Usage.OperatorBlocks > 100 })
 	}
 	var before *store.View

@@ -15,7 +15,7 @@ import (
 
 // localFields may differ between replicas. They are scratch space, caches and layouts, whose content the walk reaches some other way or no result rests on.
 var localFields = strings.Fields(`
-	View.Loaded View.answered Live.View Live.applier Txn.Frozen Txn.SavedAs Fleet.OpenHosts TenantEntry.VMRenames TenantEntry.GroupRenames
+	View.Loaded View.answered Live.View Live.applier Txn.Frozen Txn.SavedAs Txn.packing Fleet.OpenHosts TenantEntry.VMRenames TenantEntry.GroupRenames
 	Requests.Seen Receipts.ByKey Receipts.scratch history.Turns
 	Ledger.published working.unpublished working.snapshots working.slots working.dateMS working.events working.scoper working.crossings working.drafted
 	working.windows working.rolling Host.slot Host.before
@@ -31,6 +31,8 @@ type contents struct {
 func contentsOf(s *Live) contents {
 	c := contents{map[string]any{}, map[[2]any]bool{}}
 	c.add("", "", reflect.ValueOf(s))
+	c.add("VMs", "", reflect.ValueOf(slices.Collect(s.AllVMs()))) // for the ids in them
+	c.add("groups", "", reflect.ValueOf(allGroups(s.View)))
 	for open := range s.OpenHosts.WithRoom(store.Load{}) {
 		c.add(fmt.Sprint("open host ", open.Host), "", reflect.ValueOf(open))
 	}
@@ -73,6 +75,9 @@ func (c contents) add(path, field string, v reflect.Value) {
 
 func (c contents) addItems(path, field string, items reflect.Value) {
 	add := func(key any, item reflect.Value) {
+		if b, isBytes := key.([]byte); isBytes {
+			key = fmt.Sprintf("%q", b)
+		}
 		at := fmt.Sprintf("%s[%v]", path, key)
 		c.values[at+"?"], c.ids[[2]any{field, key}] = true, true
 		c.add(at, field, item)

@@ -42,7 +42,7 @@ func NewReader(b []byte) Reader { return Reader{bytes: b} }
 func NewSharingReader(b []byte) Reader { return Reader{bytes: b, lasting: true} }
 
 // longText is more than any name, since those are kept long after their records.
-const longText = 256
+const longText = 64
 
 // Fail marks the bytes as damaged.
 func (r *Reader) Fail() { r.at, r.damaged = len(r.bytes), true }

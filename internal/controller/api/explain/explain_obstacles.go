@@ -68,7 +68,7 @@ func (q *question) noteVM(out *client.Explanation, e end, seen state.Seen) {
 	}
 	if seen.Status != state.StatusRunning {
 		noteObstacle(out, "VM %s is %s: %s", e, seen.Status, seen.Reason)
-	} else if seen.Signs.Has(vm.AtFlowLimit) && (e == q.to || q.to.vm == nil) {
+	} else if seen.Signs.Has(vm.AtFlowLimit) && (e.addr == q.to.addr || q.to.vm == nil) {
 		noteObstacle(out, "VM %s is %s, but %s", e, seen.Status, vm.AtFlowLimit)
 	}
 }

@@ -115,10 +115,10 @@ func findProbeEnds(c *frame.Caller, st *state.State, in client.ProbeRequest, spe
 	if p.to.end, err = findEnd(c, st, "to", in.To); err != nil {
 		return p, err
 	}
-	switch p.from.vm {
-	case nil:
+	switch {
+	case p.from.vm == nil:
 		return p, frame.Fail(client.CodeNotFound, "from", "none of the tenant's VMs has the address %s", p.from)
-	case p.to.vm:
+	case p.to.vm != nil && p.to.vm.ID == p.from.vm.ID:
 		return p, frame.Fail(client.CodeInvalid, "to", "a VM's packets to itself never reach its host: name another VM")
 	}
 	for _, e := range []*probeEnd{&p.from, &p.to} {

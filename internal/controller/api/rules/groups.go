@@ -131,7 +131,7 @@ func (s routes) listMembers(ctx context.Context, in *struct {
 func describeGroup(c *frame.Caller, st *state.State, g *state.Group) client.Group {
 	out := client.Group{
 		ID: client.GroupID(g.ID.String()), Name: g.Name, Description: g.Description,
-		Rules: c.Rules.Take(len(g.Rules)), Members: st.MemberCount(g.ID), ETag: view.ETag(g.Version),
+		Rules: c.Rules.Take(len(g.Rules)), Members: st.MemberCount(g.Tenant, g.ID), ETag: view.ETag(g.Version),
 	}
 	for i, r := range g.Rules {
 		out.Rules[i] = view.Rule(st, g, r)

@@ -186,7 +186,7 @@ func (p *plan) describe(tried trial) client.Plan {
 		} else if d.After == nil {
 			out.Deletes = append(out.Deletes, g.Name)
 		}
-		r := rewrite{name: g.Name, members: tried.on.MemberCount(g.ID)}
+		r := rewrite{name: g.Name, members: tried.on.MemberCount(g.Tenant, g.ID)}
 		out.Opens = append(out.Opens, r.beyond(after, before, &spare)...)
 		out.Closes = append(out.Closes, r.beyond(before, after, &spare)...)
 	}

@@ -161,7 +161,7 @@ func (s *side) addBeyond(g *state.Group, others []state.RuleSpec, vm string) {
 		return
 	}
 	spare := previewLines
-	for _, access := range (rewrite{name: g.Name, members: s.state.MemberCount(g.ID)}).beyond(s.specs(g), others, &spare) {
+	for _, access := range (rewrite{name: g.Name, members: s.state.MemberCount(g.Tenant, g.ID)}).beyond(s.specs(g), others, &spare) {
 		s.only = append(s.only, client.Effect{Access: access, VM: vm})
 	}
 }
@@ -231,7 +231,7 @@ func (s *side) compareQuarantines(of *state.VM, here, there []state.Quarantine) 
 
 // addRulesNaming notes the rules that match a VM through one of its groups. Those that the change adds have lines of their own.
 func (s *side) addRulesNaming(peer id.Group, vm string) {
-	for _, key := range s.state.Referrers(peer) {
+	for _, key := range s.state.Referrers(s.tenant, peer) {
 		g := s.group(key, s.after)
 		s.steps += readingSteps
 		if g == nil || s.full() {
@@ -239,7 +239,7 @@ func (s *side) addRulesNaming(peer id.Group, vm string) {
 		}
 		for _, r := range g.Rules {
 			if r.Peer == peer {
-				access := client.Access{Group: g.Name, Members: s.state.MemberCount(key), Rule: ruletext.Format(describeSpec(s.spec(g, r)))}
+				access := client.Access{Group: g.Name, Members: s.state.MemberCount(g.Tenant, key), Rule: ruletext.Format(describeSpec(s.spec(g, r)))}
 				s.only = append(s.only, client.Effect{Access: access, Peer: vm})
 			}
 		}

@@ -21,7 +21,7 @@ func Rule(st *state.State, g *state.Group, r policy.Rule) client.Rule {
 		out.Description = &text
 	}
 	if r.Peer != 0 {
-		out.PeerName = st.Group(g.Tenant, state.GroupRef{ID: r.Peer}).Name
+		out.PeerName = st.GroupName(g.Tenant, r.Peer)
 	}
 	return out
 }

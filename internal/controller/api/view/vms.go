@@ -50,7 +50,7 @@ func VM(c *frame.Caller, st *state.State, v *state.VM) client.VM {
 	}
 	for i, g := range v.Groups {
 		out.Groups[i] = client.GroupID(g.String())
-		out.GroupNames = append(out.GroupNames, st.Group(v.Tenant, state.GroupRef{ID: g}).Name)
+		out.GroupNames = append(out.GroupNames, st.GroupName(v.Tenant, g))
 	}
 	if c.IsOperator() {
 		out.Host, out.HostName = client.HostID(v.Host.String()), frame.HostName(st, v.Host)

@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -57,7 +56,7 @@ func (w *write) change(c *change.Change) *model.Error {
 	}
 	w.result.Made = ed.Made
 	for _, made := range ed.Made.VMs {
-		w.result.Addrs = append(w.result.Addrs, cmp.Or(w.FindVM(made), &model.VM{}).Addr)
+		w.result.Addrs = append(w.result.Addrs, ed.Tenant.PackedVM(made).Addr())
 	}
 	w.recordChange(ed, e, quarantines)
 	return nil
@@ -101,7 +100,7 @@ func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *model.Error {
 			return model.Refuse(model.CodeWindowFull, "", waiting, "group "+op.Group.String())
 		case op.Kind == policy.PutVM && table.VMTurns(op.VM.Addr, MaxVMTurns) == MaxVMTurns:
 			was := table.Newest(op.VM.Addr).Groups
-			if slices.ContainsFunc(op.VM.Groups, func(g id.Group) bool { return !slices.Contains(was, g) && w.InRules(g) }) {
+			if slices.ContainsFunc(op.VM.Groups, func(g id.Group) bool { return !slices.Contains(was, g) && w.TenantOrNone(t).InRules(g) }) {
 				return model.Refuse(model.CodeWindowFull, "", waiting, "VM "+op.VM.ID.String())
 			}
 		}

@@ -15,8 +15,6 @@ import (
 func TestPackingKeepsEveryField(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	for range 20 {
-		testPacking(t, r, (*model.VM).Pack, func(*model.VM) {})
-		testPacking(t, r, (*model.Group).Pack, func(*model.Group) {})
 		testPacking(t, r, (*receipt.SeenRequest).Pack, func(*receipt.SeenRequest) {})
 		testPacking(t, r, (*receipt.Receipt).Pack, func(r *receipt.Receipt) { r.Version = 0 })
 		testPacking(t, r, (*Command).pack, keepPacked)

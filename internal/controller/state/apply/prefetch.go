@@ -1,6 +1,9 @@
 package apply
 
 import (
+	"cmp"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/receipt"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
@@ -14,10 +17,12 @@ import (
 
 // prefetcher is used again for each call of Prefetch.
 type prefetcher struct {
-	changes []changeAhead
-	edits   []editAhead
-	places  []rollout.Place
-	sum     int // keeps the compiler from dropping the reads
+	changes  []changeAhead
+	edits    []editAhead
+	places   []rollout.Place
+	reported []store.Wanted
+	pages    store.Lookahead
+	sum      int // keeps the compiler from dropping the reads
 }
 
 type changeAhead struct {
@@ -27,15 +32,10 @@ type changeAhead struct {
 	key    [16]byte
 }
 
+// editAhead is an edit whose tenant exists.
 type editAhead struct {
-	tenant  id.Tenant
-	groupID id.Group
-	vmID    id.VM
-	used    id.Group // whose GroupUse changes
-	group   *model.Group
-	peer    *model.Group // the one that is used
-	vm      *model.VM
-	use     *store.GroupUse
+	*change.Edit
+	tenant *store.TenantEntry
 }
 
 // prefetchedEdits is about as many as the nearer caches hold.
@@ -45,11 +45,11 @@ const prefetchedEdits = 256
 // readers see, so it may run beside them, but only the goroutine that calls Apply may call it.
 func (a *Applier) Prefetch(commands []*Command) {
 	s, p := a.txn, &a.prefetcher
-	p.changes, p.edits, p.places = p.changes[:0], p.edits[:0], p.places[:0]
+	p.changes, p.edits, p.places, p.reported = p.changes[:0], p.edits[:0], p.places[:0], p.reported[:0]
 	for _, c := range commands {
 		p.list(c)
-		p.sum += store.PrefetchVMs(s.View, c.Reports[:min(len(c.Reports), prefetchedEdits)], func(r *model.VMReport) id.VM { return r.Status.ID })
 	}
+	p.pages.ReadVMs(s.View, p.reported, func(*store.Wanted, model.PackedVM) {})
 	p.readChanges(s)
 	p.readEdits(s.View)
 	p.sum += s.StoredLedger.Prefetch(p.places)
@@ -61,28 +61,11 @@ func (p *prefetcher) list(c *Command) {
 			p.places = append(p.places, rollout.Place{Tenant: a.Tenant})
 		}
 	}
-	if c.Change == nil {
-		return
+	for i := range min(len(c.Reports), prefetchedEdits-len(p.reported)) {
+		p.reported = append(p.reported, store.Wanted{VM: c.Reports[i].Status.ID})
 	}
-	p.changes = append(p.changes, changeAhead{Command: c})
-	for i := range min(len(c.Change.Edits), prefetchedEdits-len(p.edits)) {
-		ahead := editAhead{tenant: c.Change.Tenant}
-		switch e := &c.Change.Edits[i]; {
-		case e.AddRule != nil:
-			ahead.groupID, ahead.used = e.AddRule.Group.ID, e.AddRule.Rule.Rule.Peer
-		case e.RemoveRule != nil:
-			ahead.groupID = e.RemoveRule.Group.ID
-			if e.RemoveRule.Rule != nil {
-				ahead.used = e.RemoveRule.Rule.Rule.Peer
-			}
-		case e.AddMember != nil:
-			ahead.groupID, ahead.vmID, ahead.used = e.AddMember.Group.ID, e.AddMember.VM.ID, e.AddMember.Group.ID
-		case e.RemoveMember != nil:
-			ahead.groupID, ahead.vmID, ahead.used = e.RemoveMember.Group.ID, e.RemoveMember.VM.ID, e.RemoveMember.Group.ID
-		case e.DeleteVM != nil:
-			ahead.vmID = e.DeleteVM.ID
-		}
-		p.edits = append(p.edits, ahead)
+	if c.Change != nil {
+		p.changes = append(p.changes, changeAhead{Command: c})
 	}
 }
 
@@ -94,7 +77,7 @@ func (p *prefetcher) readChanges(s *store.Txn) {
 	}
 	for _, c := range p.changes {
 		if c.actor != nil && c.tenant != nil {
-			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.actor.Name) + c.tenant.VMNames.Len() + c.tenant.Floating.Len() + len(c.tenant.Quarantines) + len(c.tenant.GroupRenames.List)
+			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.actor.Name) + c.tenant.Floating.Len() + len(c.tenant.Quarantines) + len(c.tenant.GroupRenames.List)
 		}
 	}
 	for i := range p.changes {
@@ -114,34 +97,69 @@ func (p *prefetcher) readChanges(s *store.Txn) {
 }
 
 func (p *prefetcher) readEdits(s *store.View) {
-	cow.GetEach(&s.StoredGroups, p.edits, func(e *editAhead) id.Group { return e.groupID }, func(e *editAhead, g *model.Group) { e.group = g })
-	cow.GetEach(&s.StoredGroups, p.edits, func(e *editAhead) id.Group { return e.used }, func(e *editAhead, g *model.Group) { e.peer = g })
-	cow.GetEach(&s.StoredVMs, p.edits, func(e *editAhead) id.VM { return e.vmID }, func(e *editAhead, v *model.VM) { e.vm = v })
-	cow.GetEach(&s.GroupUses, p.edits, func(e *editAhead) id.Group { return e.used }, func(e *editAhead, u *store.GroupUse) { e.use = u })
-	for _, e := range p.edits {
-		place := rollout.Place{Tenant: e.tenant, Group: e.groupID}
-		if e.group != nil {
-			p.sum += len(e.group.Rules) + int(e.group.Tenant)
+	for _, c := range p.changes {
+		for i := 0; c.tenant != nil && i < len(c.Change.Edits) && len(p.edits) < prefetchedEdits; i++ {
+			p.edits = append(p.edits, editAhead{&c.Change.Edits[i], c.tenant})
 		}
-		if e.vm != nil {
-			place.Addr, p.sum = e.vm.Addr, p.sum+e.vm.Peek()
-		}
-		if e.peer != nil {
-			p.sum += len(e.peer.Name)
-		}
-		if e.use != nil {
-			p.sum += e.use.Referrers.Len()
-		}
-		p.places = append(p.places, place)
 	}
 	for _, e := range p.edits {
-		const perLine = 3
-		if e.vm != nil && len(e.vm.Groups) > 0 {
-			p.sum += int(e.vm.Groups[0])
-		} else if rules := e.group.RulesOrNone(); e.vm == nil {
-			for i := 0; i < len(rules) && i < 8*perLine; i += perLine {
-				p.sum += int(rules[i].Lo)
-			}
+		p.askForRecords(s, e)
+	}
+	p.pages.Read()
+	for _, e := range p.edits {
+		p.followVM(s, e)
+	}
+	p.pages.Read()
+}
+
+// askForRecords asks for what an edit names.
+func (p *prefetcher) askForRecords(s *store.View, e editAhead) {
+	t := e.tenant
+	switch m := cmp.Or(e.AddMember, e.RemoveMember); {
+	case e.AddRule != nil:
+		p.askForRule(t, e.AddRule.Group.ID, e.AddRule.Rule.Rule.Peer)
+	case e.RemoveRule != nil && e.RemoveRule.Rule != nil:
+		p.askForRule(t, e.RemoveRule.Group.ID, e.RemoveRule.Rule.Rule.Peer)
+	case e.RemoveRule != nil:
+		p.askForRule(t, e.RemoveRule.Group.ID, 0)
+	case m != nil:
+		p.pages.VM(t, m.VM.ID)
+		p.pages.Member(t, m.Group.ID, m.VM.ID)
+	case e.DeleteVM != nil:
+		p.pages.VM(t, e.DeleteVM.ID)
+		p.pages.Owner(s, e.DeleteVM.ID)
+	case e.CreateVM != nil:
+		p.pages.VMName(t, e.CreateVM.Name)
+		for _, g := range e.CreateVM.Groups {
+			p.pages.Member(t, g.ID, 0)
 		}
+	}
+}
+
+func (p *prefetcher) askForRule(t *store.TenantEntry, g, peer id.Group) {
+	p.pages.Group(t, g)
+	p.places = append(p.places, rollout.Place{Tenant: t.ID, Group: g})
+	if peer != 0 {
+		p.pages.Group(t, peer)
+		p.pages.Referrer(t, peer, g)
+	}
+}
+
+// followVM asks for what an edit's VM names, once that has been read.
+func (p *prefetcher) followVM(s *store.View, e editAhead) {
+	t := e.tenant
+	switch m := cmp.Or(e.AddMember, e.RemoveMember); {
+	case m != nil:
+		p.places = append(p.places, rollout.Place{Tenant: t.ID, Group: m.Group.ID, Addr: t.PackedVM(m.VM.ID).Addr()})
+	case e.DeleteVM != nil:
+		v := t.PackedVM(e.DeleteVM.ID)
+		p.places = append(p.places, rollout.Place{Tenant: t.ID, Addr: v.Addr()})
+		p.pages.Holder(s, t.ID, v.Addr())
+		p.pages.VMName(t, v.Name())
+		for _, g := range v.Groups() {
+			p.pages.Member(t, g, e.DeleteVM.ID)
+		}
+	case e.CreateVM != nil:
+		p.places = append(p.places, rollout.Place{Tenant: t.ID})
 	}
 }

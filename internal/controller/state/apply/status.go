@@ -21,8 +21,7 @@ func (w *write) setPhase(v model.VM, phase vm.Phase, reason string, signs vm.Sig
 	if phase != 0 {
 		v.LastOff = v.IsOff()
 	}
-	w.IndexTroubles(w.FindVM(v.ID), &v)
-	w.StoredVMs.Set(w.Gen, v.ID, &v)
+	w.StorePhase(w.TenantOrNone(v.Tenant).VM(v.ID), &v)
 	w.reviewLater(v.ID)
 	if v.NextDisk != 0 {
 		w.toAdvance = append(w.toAdvance, v.Host)

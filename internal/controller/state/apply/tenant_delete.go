@@ -26,7 +26,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *model.Error {
 		w.removeTenant(t)
 		return nil
 	}
-	sweep := model.PowerSweep{Left: t.VMNames.Values(), Deletes: true, Askers: []id.Version{w.version}}
+	sweep := model.PowerSweep{Left: t.VMNames().IDs(), Deletes: true, Askers: []id.Version{w.version}}
 	if t.PowerSweep != nil {
 		sweep.Askers = slices.Concat(t.PowerSweep.Askers, sweep.Askers)
 	}
@@ -51,7 +51,7 @@ func (w *write) stepDeletion(t *store.TenantEntry, sweep model.PowerSweep) {
 	ed := &change.Editor{Draft: w.newDraft(), Tenant: t, Quarantines: before, Sweep: t.PowerSweep}
 	_ = change.PlaceQuarantine(&ed.Quarantines, model.Quarantine{ByOperator: true, Suspends: true, Since: w.at, Reason: "it is being deleted"}) // Only a bad reason is refused.
 	for _, v := range ed.NextSwept() {
-		ed.VMs.Remove(v, w.FindVM(v))
+		ed.VMs.Remove(v, t.VM(v))
 	}
 	e := ed.Effect()
 	ed.WithholdRules(e.Of(t.ID))
@@ -86,11 +86,11 @@ func (w *write) dropTokensOf(t id.Tenant) {
 // removeTenant deletes a tenant with all that it still has.
 func (w *write) removeTenant(t *store.TenantEntry) {
 	d, target := w.newDraft(), t.ID
-	for _, v := range t.VMNames.Values() {
-		d.VMs.Remove(v, w.FindVM(v))
+	for _, v := range t.VMNames().IDs() {
+		d.VMs.Remove(v, t.VM(v))
 	}
-	for _, g := range t.GroupNames.Values() {
-		d.Groups.Remove(g, w.FindGroup(g))
+	for _, g := range t.GroupNames().IDs() {
+		d.Groups.Remove(g, t.Group(g))
 	}
 	dropBlocks(d, t)
 	e := w.commit(d)

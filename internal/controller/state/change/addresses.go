@@ -54,7 +54,7 @@ func (ed *Editor) holder(a policy.Addr) (*model.VM, *model.Error) {
 	} else if ed.ifTaken != nil && *ed.ifTaken != ed.base.Calendar().Date(f.Taken) {
 		return nil, model.Refuse(model.CodeNotFound, "address", "floating address %s has been released, and taken again", a)
 	}
-	if v := ed.VMs.get(cmp.Or(ed.attached[a], ed.base.Holders.Get(a)), ed.base.FindVM); v != nil && v.Floating == a {
+	if v := ed.vm(cmp.Or(ed.attached[a], ed.base.HolderID(ed.Tenant.ID, a))); v != nil && v.Floating == a {
 		return ed.VMs.Edit(v.ID, v), nil
 	}
 	return nil, nil

@@ -20,7 +20,7 @@ func (d *Draft) Ask(v *model.VM) {
 func (ed *Editor) checkRoomToAsk(v *model.VM) *model.Error {
 	owed := ed.base.Operations.Debt.Get(v.ID)
 	switch {
-	case owed == nil || ed.base.ReportedTrouble(ed.base.FindVM(v.ID)) != "":
+	case owed == nil || ed.base.ReportedTrouble(ed.Tenant.VM(v.ID)) != "":
 		return nil
 	case len(owed.Asks) >= model.MaxOpenAsks:
 		return model.Refuse(model.CodeWindowFull, "vm", "%d changes are waiting for the host of VM %s; try again once it has answered", model.MaxOpenAsks, v.Name)

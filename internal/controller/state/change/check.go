@@ -35,18 +35,16 @@ func (ed *Editor) checkDeletedGroups() *model.Error {
 	}
 	for _, g := range ed.deleted {
 		names := referrers[g.id]
-		if use := ed.base.GroupUses.Get(g.id); use != nil {
-			for from := range use.Referrers.All() {
-				if _, touched := ed.Groups.find(from); !touched {
-					names = append(names, ed.base.FindGroup(from).Name)
-				}
+		for from := range ed.Tenant.Referrers(g.id) {
+			if _, touched := ed.Groups.find(from); !touched {
+				names = append(names, ed.Tenant.PackedGroup(from).Name())
 			}
 		}
 		var uses []string
 		if names = model.SortedSet(names); len(names) > 0 {
 			uses = append(uses, "is the peer of rules in "+model.ListNames(names, len(names)))
 		}
-		if members := ed.base.MemberCount(g.id) + gained[g.id]; members > 0 {
+		if members := ed.Tenant.MemberCount(g.id) + gained[g.id]; members > 0 {
 			uses = append(uses, "has the members "+model.ListNames(ed.someMembers(g.id), members))
 		}
 		if len(uses) > 0 {
@@ -75,14 +73,12 @@ func (ed *Editor) someMembers(g id.Group) []string {
 			names = append(names, diff.After.Name)
 		}
 	}
-	if use := ed.base.GroupUses.Get(g); use != nil {
-		for v := range use.Members.All() {
-			if _, touched := ed.VMs.find(v); !touched {
-				names = append(names, ed.base.FindVM(v).Name)
-			}
-			if len(names) >= model.NamesListed {
-				break
-			}
+	for v := range ed.Tenant.Members(g).From(0) {
+		if _, touched := ed.VMs.find(v); !touched {
+			names = append(names, ed.Tenant.PackedVM(v).Name())
+		}
+		if len(names) >= model.NamesListed {
+			break
 		}
 	}
 	return names
@@ -119,10 +115,10 @@ func (ed *Editor) checkQuotas() *model.Error {
 		}
 	}
 	gained := ed.memberChanges()
-	maps.DeleteFunc(gained, func(g id.Group, by int) bool { return by <= 0 || ed.base.MemberCount(g)+by <= quotas.MembersPerGroup })
+	maps.DeleteFunc(gained, func(g id.Group, by int) bool { return by <= 0 || ed.Tenant.MemberCount(g)+by <= quotas.MembersPerGroup })
 	if len(gained) > 0 {
-		g := ed.Groups.get(slices.Min(slices.Collect(maps.Keys(gained))), ed.base.FindGroup)
-		check(0, ed.base.MemberCount(g.ID)+gained[g.ID], quotas.MembersPerGroup, "group", g.Name, "members")
+		g := ed.group(slices.Min(slices.Collect(maps.Keys(gained))))
+		check(0, ed.Tenant.MemberCount(g.ID)+gained[g.ID], quotas.MembersPerGroup, "group", g.Name, "members")
 	}
 	check(was.VMs, now.VMs, quotas.VMs, "tenant", ed.Tenant.Name, "VMs")
 	check(was.CPUs, now.CPUs, quotas.CPUs, "tenant", ed.Tenant.Name, "CPUs")

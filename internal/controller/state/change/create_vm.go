@@ -67,7 +67,7 @@ func (c *CreateVM) apply(ed *Editor) *model.Error {
 	}
 	for n := range max(c.Count, 1) {
 		v := *pattern
-		v.ID = Issue(ed.base, &ed.Issued.VMs, id.VMBits, func(v id.VM) bool { return ed.base.FindVM(v) != nil })
+		v.ID = Issue(ed.base, &ed.Issued.VMs, id.VMBits, func(v id.VM) bool { return ed.base.OwnerOfVM(v) != 0 })
 		name := strings.TrimSpace(c.Name)
 		if name == "" {
 			name = v.ID.String()

@@ -105,7 +105,7 @@ func (o *overlay[ID, T]) Net(same func(a, b *T) bool) []model.Diff[T] {
 
 func (d *Draft) NewGroup(t id.Tenant, name string) *model.Group {
 	g := &model.Group{Tenant: t, Name: name, Created: d.at}
-	g.ID = Issue(d.base, &d.Issued.Groups, 32, func(g id.Group) bool { return d.base.FindGroup(g) != nil })
+	g.ID = Issue(d.base, &d.Issued.Groups, 32, func(g id.Group) bool { return d.base.OwnerOfGroup(g) != 0 })
 	d.Groups.add(g.ID, model.Diff[model.Group]{After: g})
 	return g
 }
@@ -196,5 +196,5 @@ func sameVM(a, b *model.VM) bool {
 // SameSpec reports whether the VM's host has nothing new to learn of how to run it.
 func SameSpec(a, b *model.VM) bool {
 	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped &&
-		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB && a.Rescue == b.Rescue && a.Limits == b.Limits
+		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB && a.Rescue.Equal(b.Rescue) && a.Limits == b.Limits
 }

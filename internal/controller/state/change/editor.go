@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
-	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -53,24 +52,31 @@ func mismatch(what string, now, expected id.Version) *model.Error {
 	return model.Refuse(model.CodeVersionMismatch, "", "%s is at version %d, not %d; read it again and redo the change", what, now, expected)
 }
 
-// group finds one of the tenant's groups as the edits so far have left it.
-func (ed *Editor) group(field string, ref model.GroupRef) (*model.Group, *model.Error) {
+// groupID finds one of the tenant's groups as the edits so far have left it. It reads no rule.
+func (ed *Editor) groupID(field string, ref model.GroupRef) (id.Group, *model.Error) {
 	key := ref.ID
 	if key == 0 {
-		key = lookUp(ed.groupNames, &ed.Tenant.GroupNames, ref.Name)
+		key = lookUp(ed.groupNames, ed.Tenant.GroupNames(), ref.Name)
 	}
-	if g := ed.Groups.get(key, ed.base.FindGroup); g != nil && g.Tenant == ed.Tenant.ID {
-		return g, nil
+	if i, touched := ed.Groups.find(key); touched && ed.Groups.Diffs[i].After != nil || !touched && ed.Tenant.PackedGroup(key) != nil {
+		return key, nil
 	}
-	return nil, model.Missing(field, "group", ref.ID, ref.Name)
+	return 0, model.Missing(field, "group", ref.ID, ref.Name)
 }
+
+// group is the draft's copy of one of the tenant's groups, or else the stored one. It is nil if there is none.
+func (ed *Editor) group(key id.Group) *model.Group { return ed.Groups.get(key, ed.Tenant.Group) }
+
+// vm is group for a VM.
+func (ed *Editor) vm(key id.VM) *model.VM { return ed.VMs.get(key, ed.Tenant.VM) }
 
 // EditGroup returns the draft's copy of the group that the edit in hand is about.
 func (ed *Editor) EditGroup(ref model.GroupRef) (*model.Group, *model.Error) {
-	g, err := ed.group("group", ref)
+	key, err := ed.groupID("group", ref)
 	if err != nil {
 		return nil, err
 	}
+	g := ed.group(key)
 	if ed.ifVersion != 0 && ed.ifVersion != g.Version {
 		return nil, mismatch("group "+g.Name, g.Version, ed.ifVersion)
 	}
@@ -87,12 +93,12 @@ func (ed *Editor) EditGroup(ref model.GroupRef) (*model.Group, *model.Error) {
 func (ed *Editor) groupSet(refs []model.GroupRef) ([]id.Group, *model.Error) {
 	var groups []id.Group
 	for i, ref := range refs {
-		g, err := ed.group("", ref)
+		g, err := ed.groupID("", ref)
 		if err != nil {
 			err.Field = fmt.Sprintf("groups[%d]", i)
 			return nil, err
 		}
-		groups = append(groups, g.ID)
+		groups = append(groups, g)
 	}
 	return model.SortedSet(groups), nil
 }
@@ -101,10 +107,10 @@ func (ed *Editor) groupSet(refs []model.GroupRef) ([]id.Group, *model.Error) {
 func (ed *Editor) editVM(ref model.VMRef) (*model.VM, *model.Error) {
 	key := ref.ID
 	if key == 0 {
-		key = lookUp(ed.vmNames, &ed.Tenant.VMNames, ref.Name)
+		key = lookUp(ed.vmNames, ed.Tenant.VMNames(), ref.Name)
 	}
-	v := ed.VMs.get(key, ed.base.FindVM)
-	if v == nil || v.Tenant != ed.Tenant.ID {
+	v := ed.vm(key)
+	if v == nil {
 		return nil, model.Missing("vm", "VM", ref.ID, ref.Name)
 	}
 	if ed.ifVersion != 0 && ed.ifVersion != v.Version {
@@ -129,13 +135,13 @@ func (ed *Editor) editVMOrAddress(ref model.VMRef) (*model.VM, *model.Error) {
 	if a == 0 {
 		return ed.editVM(ref)
 	}
-	if v := ed.base.Holder(a); v != nil && v.Tenant == ed.Tenant.ID {
-		return ed.editVM(model.VMRef{ID: v.ID})
+	if v := ed.base.HolderID(ed.Tenant.ID, a); v != 0 {
+		return ed.editVM(model.VMRef{ID: v})
 	}
 	return nil, model.Refuse(model.CodeNotFound, "vm", "no VM of tenant %s has the address %s", ed.Tenant.Name, a)
 }
 
-func lookUp[ID any](edited map[string]ID, stored *cow.Sorted[string, ID], name string) ID {
+func lookUp[ID id.Group | id.VM](edited map[string]ID, stored store.Names[ID], name string) ID {
 	name = fold.Text(name)
 	key, ok := edited[name]
 	if !ok {
@@ -145,7 +151,7 @@ func lookUp[ID any](edited map[string]ID, stored *cow.Sorted[string, ID], name s
 }
 
 // takeName passes an object from one name to another. The empty name stands for not existing.
-func takeName[ID id.Group | id.VM](edited *map[string]ID, stored *cow.Sorted[string, ID], kind string, key ID, was, now string) *model.Error {
+func takeName[ID id.Group | id.VM](edited *map[string]ID, stored store.Names[ID], kind string, key ID, was, now string) *model.Error {
 	if holder := lookUp(*edited, stored, now); holder != 0 && holder != key {
 		return model.Refuse(model.CodeNameTaken, "name", "there is a %s called %s already", kind, now)
 	}
@@ -162,7 +168,7 @@ func takeName[ID id.Group | id.VM](edited *map[string]ID, stored *cow.Sorted[str
 func (ed *Editor) nameGroup(g *model.Group, name string) *model.Error {
 	was := g.Name
 	g.Name = name
-	return takeName(&ed.groupNames, &ed.Tenant.GroupNames, "group", g.ID, was, name)
+	return takeName(&ed.groupNames, ed.Tenant.GroupNames(), "group", g.ID, was, name)
 }
 
 func (ed *Editor) nameVM(v *model.VM, name string) *model.Error {
@@ -171,5 +177,5 @@ func (ed *Editor) nameVM(v *model.VM, name string) *model.Error {
 	}
 	was := v.Name
 	v.Name = name
-	return takeName(&ed.vmNames, &ed.Tenant.VMNames, "VM", v.ID, was, name)
+	return takeName(&ed.vmNames, ed.Tenant.VMNames(), "VM", v.ID, was, name)
 }

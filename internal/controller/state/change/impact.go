@@ -36,7 +36,7 @@ type Impact struct {
 
 // Impact goes by the given state, however old. What a list of rules or groups keeps is no grant, and costs hosts nothing.
 func (c *Change) Impact(s *store.View) Impact {
-	sc := scale{change: c, state: s}
+	sc := scale{change: c, state: s, tenant: s.TenantOrNone(c.Tenant)}
 	facts := 0
 	if t := s.StoredTenants.Get(c.Tenant); t != nil {
 		sc.Rules, sc.RulesPerGroup, facts = t.Usage.Rules, t.Quotas.RulesPerGroup, t.Usage.Rules+t.Usage.VMs
@@ -66,12 +66,13 @@ func (c *Change) Outline() Impact {
 type scale struct {
 	Impact
 	change *Change
-	state  *store.View // nil for an outline
+	state  *store.View        // nil for an outline
+	tenant *store.TenantEntry // likewise
 	// Rules is how many the tenant has, and RulesPerGroup how many a group may have in each direction. They bound what an edit removes unnamed.
 	Rules, RulesPerGroup int
 	// named and unnamed count the rules that edits alter, by whether they list them. unnamedWork counts those that they go through unlisted.
 	named, unnamed, unnamedWork int
-	removed                     map[*model.Group][]policy.Rule // see removedFrom
+	removed                     map[id.Group][]policy.Rule // see removedFrom
 	// scoped says that the edit in hand has counted its hosts. Otherwise it concerns all of the tenant's.
 	scoped bool
 	// localOps are those that go only to their group's hosts.
@@ -106,19 +107,14 @@ func (s *scale) weigh() {
 }
 
 // members counts a group's VMs, which bounds its hosts.
-func (s *scale) members(ref model.GroupRef) int {
-	if g := s.state.Group(s.change.Tenant, ref); g != nil {
-		return s.state.MemberCount(g.ID)
-	}
-	return 0
-}
+func (s *scale) members(ref model.GroupRef) int { return s.tenant.MemberCount(s.tenant.GroupID(ref)) }
 
 // editsRule counts the hosts of one rule that is added or removed, much as package rollout will.
 func (s *scale) editsRule(group model.GroupRef, r policy.Rule) {
 	hosts := s.members(group)
 	s.scoped, s.Hosts = true, s.Hosts+hosts
 	if r.Direction == policy.Egress {
-		s.Hosts += s.state.MemberCount(r.Peer)
+		s.Hosts += s.tenant.MemberCount(r.Peer)
 	} else if hosts <= rollout.NarrowGroup(s.state.StoredHosts.Len()) {
 		s.localOps, s.Deliveries = s.localOps+1, s.Deliveries+min(hosts, s.Reach)
 	}
@@ -131,21 +127,14 @@ func (s *scale) editsMember(group model.GroupRef) {
 	}
 	s.scoped = true
 	s.Hosts++
-	g := s.state.Group(s.change.Tenant, group)
-	if g == nil {
-		return
-	}
-	use := s.state.GroupUses.Get(g.ID)
-	if use == nil {
-		return
-	}
 	const mostReferrers = 32 // past which to count them would cost more than the edit
-	if use.Referrers.Len() > mostReferrers {
-		s.Hosts = s.Reach
-		return
-	}
-	for referrer := range use.Referrers.All() {
-		s.Hosts += s.state.MemberCount(referrer)
+	referrers := 0
+	for referrer := range s.tenant.Referrers(s.tenant.GroupID(group)) {
+		if referrers++; referrers > mostReferrers {
+			s.Hosts = s.Reach
+			return
+		}
+		s.Hosts += s.tenant.MemberCount(referrer)
 	}
 }
 
@@ -178,5 +167,5 @@ func (s *scale) removedFrom(g model.GroupRef) []policy.Rule {
 	if s.removed == nil {
 		s.removed = removals(s.state, s.change)
 	}
-	return s.removed[s.state.Group(s.change.Tenant, g)]
+	return s.removed[s.tenant.GroupID(g)]
 }

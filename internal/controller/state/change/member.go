@@ -44,21 +44,21 @@ func (m *removeMemberEdit) weigh(s *scale) {
 }
 
 func (ed *Editor) setMember(m *Member, in bool) *model.Error {
-	g, err := ed.group("group", m.Group)
+	g, err := ed.groupID("group", m.Group)
 	if err != nil {
 		return err
 	}
-	if m.IfGroup != 0 && m.IfGroup != g.Version {
-		return mismatch("group "+g.Name, g.Version, m.IfGroup)
+	if m.IfGroup != 0 && m.IfGroup != ed.group(g).Version {
+		return mismatch("group "+ed.group(g).Name, ed.group(g).Version, m.IfGroup)
 	}
 	v, err := ed.editVM(m.VM)
 	if err != nil {
 		return err
 	}
-	switch i, found := slices.BinarySearch(v.Groups, g.ID); {
+	switch i, found := slices.BinarySearch(v.Groups, g); {
 	case in && found:
 	case in:
-		v.Groups = slices.Concat(v.Groups[:i], []id.Group{g.ID}, v.Groups[i:])
+		v.Groups = slices.Concat(v.Groups[:i], []id.Group{g}, v.Groups[i:])
 	case found:
 		v.Groups = slices.Concat(v.Groups[:i], v.Groups[i+1:])
 	}

@@ -47,15 +47,15 @@ func (ed *Editor) WithholdRules(ops *[]policy.Op) {
 	if was == now {
 		return
 	}
-	for _, key := range slices.Concat(ed.Tenant.GroupNames.Values(), ed.Made.Groups) {
+	for _, key := range slices.Concat(ed.Tenant.GroupNames().IDs(), ed.Made.Groups) {
 		if was {
-			g := ed.Groups.get(key, ed.base.FindGroup)
+			g := ed.group(key)
 			for _, r := range g.RulesOrNone() {
 				*ops = append(*ops, g.AllowOp(r))
 			}
 			continue
 		}
-		for _, r := range ed.base.FindGroup(key).RulesOrNone() {
+		for _, r := range ed.Tenant.Group(key).RulesOrNone() {
 			*ops = append(*ops, policy.Op{Kind: policy.RemoveRule, Group: key, Rule: r})
 		}
 	}

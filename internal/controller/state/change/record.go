@@ -14,13 +14,14 @@ import (
 // recorder turns stored diffs into a record's changes.
 type recorder struct {
 	*store.View
+	tenant  *store.TenantEntry
 	version id.Version
 	deleted map[id.Group]string
 }
 
 // RecordDiffs adds to a record what the command of a version has done to groups and VMs. The state is that after it.
 func RecordDiffs(s *store.View, version id.Version, r *model.Record, groups []model.Diff[model.Group], vms []model.Diff[model.VM]) {
-	rec := recorder{View: s, version: version}
+	rec := recorder{View: s, tenant: s.TenantOrNone(r.Tenant), version: version}
 	for _, d := range groups {
 		if d.After == nil {
 			if rec.deleted == nil {
@@ -38,8 +39,11 @@ func RecordDiffs(s *store.View, version id.Version, r *model.Record, groups []mo
 }
 
 func (r recorder) name(g id.Group) string {
-	if found := r.FindGroup(g); found != nil {
-		return found.Name
+	if g == 0 {
+		return ""
+	}
+	if found := r.tenant.PackedGroup(g); found != nil {
+		return found.Name()
 	}
 	return r.deleted[g]
 }
@@ -107,9 +111,9 @@ func (r recorder) vm(d model.Diff[model.VM]) model.VMChange {
 		verb string
 		so   bool
 	}{
-		{"rescue", was.Rescue != now.Rescue && now.Rescue != nil}, {"unrescue", was.Rescue != nil && now.Rescue == nil},
-		{"stop", now.Stopped && (!was.Stopped || restarted && !moved && was.Rescue == now.Rescue)}, {"resize", was.Size != now.Size}, {"move", moved}, {"start", was.Stopped && !now.Stopped || restarted && now.Resumes},
-		{"reboot", restarted && !moved && !was.Stopped && !now.Stopped && !now.Resumes && was.Rescue == now.Rescue}, {"relabel", !maps.Equal(was.Labels, now.Labels)},
+		{"rescue", !was.Rescue.Equal(now.Rescue) && now.Rescue != nil}, {"unrescue", was.Rescue != nil && now.Rescue == nil},
+		{"stop", now.Stopped && (!was.Stopped || restarted && !moved && was.Rescue.Equal(now.Rescue))}, {"resize", was.Size != now.Size}, {"move", moved}, {"start", was.Stopped && !now.Stopped || restarted && now.Resumes},
+		{"reboot", restarted && !moved && !was.Stopped && !now.Stopped && !now.Resumes && was.Rescue.Equal(now.Rescue)}, {"relabel", !maps.Equal(was.Labels, now.Labels)},
 	} {
 		if did.so {
 			c.Did = append(c.Did, did.verb)

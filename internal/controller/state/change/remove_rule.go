@@ -58,28 +58,28 @@ func (rm *RemoveRule) apply(ed *Editor) *model.Error {
 }
 
 // removals has, by group, the present rules that a change removes one by one.
-func removals(s *store.View, c *Change) map[*model.Group][]policy.Rule {
-	ids := map[*model.Group]map[id.Rule]bool{}
+func removals(s *store.View, c *Change) map[id.Group][]policy.Rule {
+	t, ids := s.TenantOrNone(c.Tenant), map[id.Group]map[id.Rule]bool{}
 	for _, e := range c.Edits {
 		if e.RemoveRule == nil {
 			continue
 		}
-		g, ruleID := s.Group(c.Tenant, e.RemoveRule.Group), e.RemoveRule.ID
-		if g == nil {
+		g, ruleID := t.GroupID(e.RemoveRule.Group), e.RemoveRule.ID
+		if g == 0 {
 			continue
 		}
 		if spec := e.RemoveRule.Rule; spec != nil {
 			r, _ := s.ResolveRule(c.Tenant, *spec)
-			ruleID = model.RuleID(g.ID, r)
+			ruleID = model.RuleID(g, r)
 		}
 		if ids[g] == nil {
 			ids[g] = map[id.Rule]bool{}
 		}
 		ids[g][ruleID] = true
 	}
-	rules := map[*model.Group][]policy.Rule{}
+	rules := map[id.Group][]policy.Rule{}
 	for g, goes := range ids {
-		rules[g] = slices.DeleteFunc(slices.Clone(g.Rules), func(r policy.Rule) bool { return !goes[model.RuleID(g.ID, r)] })
+		rules[g] = slices.DeleteFunc(slices.Clone(t.Group(g).Rules), func(r policy.Rule) bool { return !goes[model.RuleID(g, r)] })
 	}
 	return rules
 }

@@ -24,7 +24,7 @@ func (ed *Editor) checkRescues() *model.Error {
 		case v == nil || v.Rescue == nil:
 		case v.NextDisk != 0 && v.Transfer.To == 0:
 			return inRescue(v.Name)
-		case v.Rescue != diff.Before.Rescue && v.Rescue.SizeMiB != 0:
+		case !v.Rescue.Equal(diff.Before.Rescue) && v.Rescue.SizeMiB != 0:
 			begun = append(begun, v)
 		}
 	}

@@ -77,7 +77,7 @@ func (ref *unrescueVMEdit) apply(ed *Editor) *model.Error {
 	// A guest that has yet to shut down may be the VM's own, which then runs on. It may also be a rescue system whose end is now forced.
 	lingers := v.Reported == vm.Ignored || v.Rescue == nil && v.Reported == 0 && ed.force
 	// Or it may be one that began after a restored backup, unless this change restarts it anyway.
-	lingers = lingers || v.Restored && v.Boot == ed.base.FindVM(v.ID).Boot
+	lingers = lingers || v.Restored && v.Boot == ed.Tenant.VM(v.ID).Boot
 	if v.Rescue != nil || lingers {
 		v.RestartKeepingForce()
 		v.Rescue, v.Force, v.Resumes = nil, v.Force || ed.force, lingers && !v.Stopped

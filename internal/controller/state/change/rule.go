@@ -67,11 +67,11 @@ func describeTraffic(r policy.Rule) string {
 func (ed *Editor) rule(spec model.RuleSpec) (policy.Rule, *model.Error) {
 	r := spec.Rule
 	if r.Peer != 0 || spec.PeerName != "" {
-		peer, err := ed.group("peer", model.GroupRef{ID: r.Peer, Name: spec.PeerName})
+		peer, err := ed.groupID("peer", model.GroupRef{ID: r.Peer, Name: spec.PeerName})
 		if err != nil {
 			return r, err
 		}
-		r.Peer = peer.ID
+		r.Peer = peer
 	}
 	return r, checkRule(r)
 }
@@ -80,7 +80,7 @@ func (ed *Editor) describe(r policy.Rule) string {
 	if r.Peer == 0 {
 		return describeRule(r, r.CIDR.String())
 	}
-	if peer := cmp.Or(ed.Groups.get(r.Peer, ed.base.FindGroup), ed.base.FindGroup(r.Peer)); peer != nil {
+	if peer := cmp.Or(ed.group(r.Peer), ed.Tenant.Group(r.Peer)); peer != nil {
 		return describeRule(r, peer.Name)
 	}
 	return describeRule(r, r.Peer.String())

@@ -36,6 +36,6 @@ func (ed *Editor) stop(v *model.VM) bool {
 		return false
 	}
 	v.Restart()
-	v.Stopped, v.Force, v.MakesDisk = true, ed.force, v.HasDisk() && ed.base.FindVM(v.ID) == nil
+	v.Stopped, v.Force, v.MakesDisk = true, ed.force, v.HasDisk() && ed.Tenant.VM(v.ID) == nil
 	return true
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func (ed *Editor) beginSweep() *model.Error {
-	ed.Sweep = &model.PowerSweep{Left: ed.Tenant.VMNames.Values(), Force: ed.force, Askers: []id.Version{ed.version}}
+	ed.Sweep = &model.PowerSweep{Left: ed.Tenant.VMNames().IDs(), Force: ed.force, Askers: []id.Version{ed.version}}
 	if last := ed.Tenant.PowerSweep; last != nil {
 		ed.Sweep.Force, ed.Sweep.Askers = ed.force || last.Force && ed.suspended(), slices.Concat(last.Askers, ed.Sweep.Askers)
 	}
@@ -33,7 +33,7 @@ func (ed *Editor) NextSwept() []id.VM {
 // SweepVM takes no heed of the bounds on open conditions, so that a tenant cannot keep itself from being suspended.
 // It leaves a VM that cannot start as it was.
 func (ed *Editor) SweepVM(key id.VM) *model.Error {
-	was := ed.VMs.get(key, ed.base.FindVM)
+	was := ed.vm(key)
 	if was == nil {
 		return nil
 	}

@@ -121,7 +121,7 @@ func (ed *Editor) restartResized(v *model.VM) *model.Error {
 		return nil
 	}
 	ed.Ask(v)
-	force := v.Force && v.Boot != cmp.Or(ed.base.FindVM(v.ID), v).Boot // as an earlier edit of this change asked
+	force := v.Force && v.Boot != cmp.Or(ed.Tenant.VM(v.ID), v).Boot // as an earlier edit of this change asked
 	v.Restart()
 	v.Force = force
 	return ed.checkRoomToAsk(v)
@@ -139,7 +139,7 @@ func (ed *Editor) awaitRestart(v *model.VM) *model.Error {
 // holdFormerSize keeps a guest's room from being given to another while it may still run, and has it billed for the size that it has.
 func (ed *Editor) holdFormerSize(v *model.VM) {
 	v.Held = model.Size{}
-	was := ed.base.FindVM(v.ID)
+	was := ed.Tenant.VM(v.ID)
 	mayRun := was != nil && was.Host == v.Host && (!was.Stopped || !was.IsOff())
 	if mayRun && (!was.Taken().Within(v.Size) || was.MayRun()) {
 		v.Held = was.Taken()

@@ -17,13 +17,6 @@ type ConsoleRelay struct {
 	Attempt uint64 `cbor:"3,keyasint,omitempty"`
 }
 
-func (c *ConsoleSession) pack(p *Packer) {
-	PackNumber(p, &c.Opened)
-	PackText(p, &c.Relay.Controller)
-	PackWord(p, &c.Relay.Run)
-	PackWord(p, &c.Relay.Attempt)
-}
-
 // CloseConsole notes that a session has ended. It has no actor, since the session's token may be gone.
 type CloseConsole struct {
 	Tenant id.Tenant  `cbor:"1,keyasint"`

@@ -9,10 +9,10 @@ import (
 type Group struct {
 	ID          id.Group   `cbor:"1,keyasint"`
 	Tenant      id.Tenant  `cbor:"2,keyasint"`
-	Name        string     `cbor:"3,keyasint"`
+	Name        string     `cbor:"3,keyasint" pack:"read"`
 	Description string     `cbor:"4,keyasint,omitempty"`
 	Created     Time       `cbor:"5,keyasint"`
-	Version     id.Version `cbor:"6,keyasint"` // of the last change to this record
+	Version     id.Version `cbor:"6,keyasint" pack:"read"` // of the last change to this record
 	// Rules are distinct, and in the order of policy.Rule.Compare.
 	Rules []policy.Rule `cbor:"7,keyasint,omitempty"`
 	// RuleDescriptions are of some of Rules, in the same order.

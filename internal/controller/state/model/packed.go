@@ -2,14 +2,14 @@ package model
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-// The records that number in the millions are packed: their fields in a fixed order, with no tags.
+//go:generate go run github.com/palisade-cloud/palisade/internal/lab/packgen VM Group
+
+// Commands and receipts are packed by hand: their fields in a fixed order, with no tags.
 // That is several times faster than CBOR, and makes no garbage. Each pack method serves for both
 // writing and reading, so the two cannot differ. The order of its calls is the stored format.
 
@@ -92,137 +92,6 @@ func PackList[T any](p *Packer, list *[]T) []T {
 		*list = make([]T, n)
 	}
 	return *list
-}
-
-func packNumbers[N ~uint32 | ~uint64](p *Packer, list *[]N) {
-	for i := range PackList(p, list) {
-		PackNumber(p, &(*list)[i])
-	}
-}
-
-func (p *Packer) labels(labels *map[string]string) {
-	n := p.Length(len(*labels))
-	if n == 0 {
-		return
-	}
-	keys := slices.Sorted(maps.Keys(*labels))
-	if p.Reading {
-		keys, *labels = make([]string, n), make(map[string]string, n)
-	}
-	for _, key := range keys {
-		value := (*labels)[key]
-		PackText(p, &key)
-		PackText(p, &value)
-		if p.Reading {
-			(*labels)[key] = value
-		}
-	}
-}
-
-func (v *VM) Pack(p *Packer) {
-	PackNumber(p, &v.ID)
-	PackNumber(p, &v.Tenant)
-	PackText(p, &v.Name)
-	PackNumber(p, &v.Created)
-	PackNumber(p, &v.Version)
-	PackNumber(p, &v.Addr)
-	PackNumber(p, &v.Host)
-	packNumbers(p, &v.Groups)
-	PackNumber(p, &v.Size.CPUs)
-	PackNumber(p, &v.Size.MemoryMiB)
-	p.labels(&v.Labels)
-	PackText(p, &v.Image)
-	for i := range PackList(p, &v.SSHKeys) {
-		PackText(p, &v.SSHKeys[i])
-	}
-	PackText(p, &v.UserData)
-	p.Flag(&v.Stopped)
-	PackNumber(p, &v.Boot)
-	PackNumber(p, &v.Placed)
-	p.Flag(&v.Pinned)
-	p.Flag(&v.HasRun)
-	PackNumber(p, &v.Reported)
-	PackText(p, &v.Reason)
-	PackNumber(p, &v.Floating)
-	for i := range PackList(p, &v.Quarantines) {
-		q := &v.Quarantines[i]
-		p.Flag(&q.ByOperator)
-		p.Flag(&q.ByRestore)
-		p.Flag(&q.Suspends)
-		PackNumber(p, &q.Since)
-		PackText(p, &q.Reason)
-	}
-	PackWord(p, &v.Serial)
-	p.Flag(&v.Restored)
-	PackNumber(p, &v.Heard.Session)
-	PackNumber(p, &v.Heard.At)
-	p.Flag(&v.Force)
-	p.Flag(&v.Resumes)
-	p.Flag(&v.Suspended)
-	PackNumber(p, &v.Held.CPUs)
-	PackNumber(p, &v.Held.MemoryMiB)
-	PackNumber(p, &v.Disk)
-	PackNumber(p, &v.NextDisk)
-	if v.NextDisk != 0 {
-		PackNumber(p, &v.Transfer.Step)
-		PackNumber(p, &v.Transfer.To)
-		p.Flag(&v.Transfer.Force)
-		p.Flag(&v.Transfer.Pin)
-		p.Flag(&v.Transfer.Live)
-		PackNumber(p, &v.Transfer.Boot)
-		PackText(p, &v.Transfer.Recalled)
-		p.Flag(&v.Transfer.Started)
-	}
-	PackNumber(p, &v.Second.Since)
-	if v.Second.Since != 0 {
-		PackNumber(p, &v.Second.Host)
-		p.Flag(&v.Second.Former)
-	}
-	PackNumber(p, &v.DiskMiB)
-	PackNumber(p, &v.Snapshot)
-	PackText(p, &v.Zone)
-	PackText(p, &v.Spread.Group)
-	p.Flag(&v.Spread.OverZones)
-	PackNumber(p, &v.Limits.Bandwidth)
-	PackNumber(p, &v.Limits.DiskIOPS)
-	PackNumber(p, &v.Limits.DiskMiB)
-	PackText(p, &v.LimitsMark)
-	if PackOptional(p, &v.Rescue) {
-		v.Rescue.pack(p)
-	}
-	if PackOptional(p, &v.Console) {
-		v.Console.pack(p)
-	}
-	p.Flag(&v.LastOff)
-	PackNumber(p, &v.Signs)
-	p.Flag(&v.HasUnlistedDisk)
-	p.Flag(&v.DiskLost)
-	p.Flag(&v.MakesDisk)
-}
-
-func (g *Group) Pack(p *Packer) {
-	PackNumber(p, &g.ID)
-	PackNumber(p, &g.Tenant)
-	PackText(p, &g.Name)
-	PackText(p, &g.Description)
-	PackNumber(p, &g.Created)
-	PackNumber(p, &g.Version)
-	for i := range PackList(p, &g.Rules) {
-		p.rule(&g.Rules[i])
-	}
-	for i := range PackList(p, &g.RuleDescriptions) {
-		p.rule(&g.RuleDescriptions[i].Rule)
-		PackText(p, &g.RuleDescriptions[i].Text)
-	}
-	if PackOptional(p, &g.SetTable) {
-		g.SetTable.pack(p)
-	}
-	for i := range PackList(p, &g.Ends) {
-		p.rule(&g.Ends[i].Rule)
-		PackNumber(p, &g.Ends[i].Set)
-		PackNumber(p, &g.Ends[i].Expires)
-		p.Flag(&g.Ends[i].Counted)
-	}
 }
 
 func (p *Packer) rule(r *policy.Rule) {

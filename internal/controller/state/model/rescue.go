@@ -1,6 +1,10 @@
 package model
 
-import "github.com/palisade-cloud/palisade/internal/core/vm"
+import (
+	"reflect"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
 
 // Rescue is the log's record of a vm.Rescue. A stored one is never written to.
 type Rescue struct {
@@ -15,20 +19,6 @@ type Rescue struct {
 	Shared  vm.ImageKey `cbor:"8,keyasint,omitempty"`
 	// Refusal is why it got no room once its size was known.
 	Refusal string `cbor:"9,keyasint,omitempty"`
-}
-
-func (r *Rescue) pack(p *Packer) {
-	PackNumber(p, &r.ID)
-	PackText(p, &r.Image)
-	for i := range PackList(p, &r.SSHKeys) {
-		PackText(p, &r.SSHKeys[i])
-	}
-	PackText(p, &r.UserData)
-	p.Flag(&r.AttachAtBoot)
-	PackNumber(p, &r.SizeMiB)
-	PackNumber(p, &r.BaseMiB)
-	PackNumber(p, &r.Shared)
-	PackText(p, &r.Refusal)
 }
 
 func (r *Rescue) TakeSizeOf(image *Image) {
@@ -88,3 +78,6 @@ func (v *VM) AllDisksMiB() int {
 	}
 	return v.DiskMiB + v.Rescue.SizeMiB
 }
+
+// Equal compares two rescues, of which either may be nil.
+func (r *Rescue) Equal(other *Rescue) bool { return r == other || reflect.DeepEqual(r, other) }

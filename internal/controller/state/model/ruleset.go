@@ -48,15 +48,6 @@ func (s *RuleSets) Equal(other *RuleSets) bool {
 	return s == other || s != nil && other != nil && slices.Equal(s.Slots, other.Slots) && slices.Equal(s.Holders, other.Holders)
 }
 
-func (s *RuleSets) pack(p *Packer) {
-	for i := range PackList(p, &s.Slots) {
-		PackText(p, &s.Slots[i])
-	}
-	for i := range PackList(p, &s.Holders) {
-		PackNumber(p, &s.Holders[i])
-	}
-}
-
 func (s *RuleSets) named() []RuleSetID {
 	if s == nil {
 		return nil

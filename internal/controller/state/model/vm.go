@@ -10,12 +10,12 @@ import (
 type VM struct {
 	ID       id.VM             `cbor:"1,keyasint"`
 	Tenant   id.Tenant         `cbor:"2,keyasint"`
-	Name     string            `cbor:"3,keyasint"`
+	Name     string            `cbor:"3,keyasint" pack:"read"`
 	Created  Time              `cbor:"4,keyasint"`
 	Version  id.Version        `cbor:"5,keyasint"` // of the last edit; reports do not count
-	Addr     policy.Addr       `cbor:"6,keyasint"`
-	Host     id.Host           `cbor:"7,keyasint"`
-	Groups   []id.Group        `cbor:"8,keyasint,omitempty"` // ascending
+	Addr     policy.Addr       `cbor:"6,keyasint" pack:"read"`
+	Host     id.Host           `cbor:"7,keyasint" pack:"read"`
+	Groups   []id.Group        `cbor:"8,keyasint,omitempty" pack:"read"` // ascending
 	Size     Size              `cbor:"9,keyasint"`
 	Labels   map[string]string `cbor:"10,keyasint,omitempty"`
 	Image    string            `cbor:"11,keyasint,omitempty"`
@@ -47,7 +47,7 @@ type VM struct {
 	Reason   string   `cbor:"20,keyasint,omitempty"`
 	Signs    vm.Signs `cbor:"545,keyasint,omitempty"`
 
-	Floating    policy.Addr  `cbor:"21,keyasint,omitempty"`
+	Floating    policy.Addr  `cbor:"21,keyasint,omitempty" pack:"read"`
 	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
 
 	// Disk is the only one from which it may boot. NextDisk, unless zero, is being filled to take that one's place.
@@ -74,7 +74,7 @@ type VM struct {
 	LimitsMark string `cbor:"1121,keyasint,omitempty"`
 	// Rescue, unless nil, is what it boots in place of Disk.
 	Rescue  *Rescue         `cbor:"410,keyasint,omitempty"`
-	Console *ConsoleSession `cbor:"411,keyasint,omitempty"`
+	Console *ConsoleSession `cbor:"411,keyasint,omitempty" pack:"read"`
 
 	// Heard is of the last report that was applied.
 	Heard Sent `cbor:"73,keyasint,omitzero"`
@@ -118,11 +118,6 @@ func (a Size) WithOverhead() Size {
 // Open reports whether placement may choose the host.
 func (h *Host) Open() bool {
 	return h.Live && !h.CutOff && !h.Cordoned && !h.Revoked && h.Slow.Delay == 0
-}
-
-// Peek reads fields that lie about a cache line apart.
-func (v *VM) Peek() int {
-	return int(v.ID) + len(v.Groups) + len(v.SSHKeys) + int(v.Placed) + len(v.Reason) + int(v.NextDisk) + int(v.Serial) + int(v.Heard.At)
 }
 
 func (v *VM) IsDown() bool {

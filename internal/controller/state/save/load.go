@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/pack"
+
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -85,6 +87,9 @@ func readParts(in io.Reader, take func(*Part) error) error {
 			ledger = append(ledger, p.Ledger)
 		}
 		if p.Header != nil {
+			if p.Layout != model.PackedLayout {
+				return errors.New("its groups and VMs were packed by a build with other fields")
+			}
 			p.Header.Ledger, ledger = slices.Concat(ledger...), nil
 		}
 		if err := take(p); err != nil || p.End {
@@ -165,20 +170,27 @@ func (l *loader) index() error {
 	l.background.Go(func() error {
 		return l.eachPart(func(p *Part) error { return unpackRequests(p.Requests, l.Requests.Add) })
 	})
-	vms, errs := make([][]*model.VM, len(l.packed)), make([]error, len(l.packed))
-	parallel.For(len(l.packed), func(i int) {
-		errs[i] = l.unpackVMs(l.packed[i].VMs, func(v *model.VM) { vms[i] = append(vms[i], v) })
-	})
-	if err := cmp.Or(errs...); err != nil {
-		return err
+	l.storeVMs(l.loadedVMs)
+	const partsAtOnce = 32 // Unpacked, they are some tens of megabytes.
+	for parts := range slices.Chunk(l.packed, partsAtOnce) {
+		vms, errs := make([][]*model.VM, len(parts)), make([]error, len(parts))
+		parallel.For(len(parts), func(i int) {
+			errs[i] = l.unpackVMs(parts[i].VMs, func(v *model.VM) { vms[i] = append(vms[i], v) })
+		})
+		if err := cmp.Or(errs...); err != nil {
+			return err
+		}
+		l.storeVMs(slices.Concat(vms...))
 	}
-	all := slices.Concat(l.loadedVMs, slices.Concat(vms...))
+	return nil
+}
+
+func (l *loader) storeVMs(vms []*model.VM) {
 	parallel.For(len(store.VMIndexes), func(i int) {
-		for _, v := range all {
+		for _, v := range vms {
 			store.VMIndexes[i](l.Txn, v, &store.NoVM, v)
 		}
 	})
-	return nil
 }
 
 func (l *loader) eachPart(load func(*Part) error) error {
@@ -191,23 +203,24 @@ func (l *loader) eachPart(load func(*Part) error) error {
 }
 
 func (l *loader) unpackGroups(packed []byte, take func(*model.Group)) error {
-	return unpackChecked(packed, (*model.Group).Pack, l.CheckGroup, take)
+	return unpackChecked(packed, (*model.Group).Unpack, l.CheckGroup, take)
 }
 
 func (l *loader) unpackVMs(packed []byte, take func(*model.VM)) error {
-	return unpackChecked(packed, (*model.VM).Pack, l.CheckVM, take)
+	return unpackChecked(packed, (*model.VM).Unpack, l.CheckVM, take)
 }
 
-func unpackChecked[T any](packed []byte, pack func(*T, *model.Packer), check func(*T) error, take func(*T)) error {
-	return unpackAll(packed, func(p *model.Packer) error {
+func unpackChecked[T any](packed []byte, unpack func(*T, *pack.Reader), check func(*T) error, take func(*T)) error {
+	r := pack.NewSharingReader(packed)
+	for r.More() {
 		record := new(T)
-		pack(record, p)
-		err := check(record)
-		if err == nil {
-			take(record)
+		unpack(record, &r)
+		if err := check(record); err != nil {
+			return err
 		}
-		return err
-	})
+		take(record)
+	}
+	return r.End()
 }
 
 func unpackRequests(packed []byte, take func(receipt.SeenRequest)) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 
@@ -40,6 +41,8 @@ type Part struct {
 	Tenants []model.Tenant `cbor:"3,keyasint,omitempty"`
 	Tokens  []*model.Token `cbor:"4,keyasint,omitempty"`
 	End     bool           `cbor:"10,keyasint,omitempty"`
+	// Layout comes with the header, and is that of the packed groups and VMs.
+	Layout uint32 `cbor:"1200,keyasint,omitempty"`
 	// These hold packed records, one after another.
 	Groups   []byte `cbor:"11,keyasint,omitempty"`
 	VMs      []byte `cbor:"12,keyasint,omitempty"`
@@ -113,7 +116,8 @@ func Snapshot(s *store.Txn) func(io.Writer) error {
 		}
 		tenants := make([]model.Tenant, 0, s.StoredTenants.Len())
 		var blocks []*model.Block
-		for _, t := range store.ByKey(&s.StoredTenants) {
+		entries := store.ByKey(&s.StoredTenants)
+		for _, t := range entries {
 			tenants, blocks = append(tenants, t.Tenant), slices.AppendSeq(blocks, t.Blocks.All())
 		}
 		w := partWriter{out: model.Encoding.NewEncoder(out)}
@@ -121,7 +125,7 @@ func Snapshot(s *store.Txn) func(io.Writer) error {
 		for piece := range slices.Chunk(ledger(), packedPerPart) {
 			w.write(Part{Ledger: piece})
 		}
-		w.write(Part{Header: &head})
+		w.write(Part{Header: &head, Layout: model.PackedLayout})
 		writeAll(&w, hosts, func(some []model.Host) Part { return Part{Hosts: some} })
 		writeAll(&w, s.StoredDisks.Values(), func(some []*model.Disk) Part { return Part{Disks: some} })
 		writeAll(&w, tenants, func(some []model.Tenant) Part { return Part{Tenants: some} })
@@ -130,8 +134,8 @@ func Snapshot(s *store.Txn) func(io.Writer) error {
 		writeAll(&w, store.ByKey(&s.StoredTokens), func(some []*model.Token) Part { return Part{Tokens: some} })
 		writeAll(&w, store.ByKey(&s.Floating), func(some []*model.Floating) Part { return Part{Floating: some} })
 		writeAll(&w, blocks, func(some []*model.Block) Part { return Part{Blocks: some} })
-		writePacked(&w, store.ByKey(&s.StoredGroups), func(g **model.Group, p *model.Packer) { (*g).Pack(p) }, func(b []byte) Part { return Part{Groups: b} })
-		writePacked(&w, store.ByKey(&s.StoredVMs), func(v **model.VM, p *model.Packer) { (*v).Pack(p) }, func(b []byte) Part { return Part{VMs: b} })
+		writePages(&w, entries, (*store.TenantEntry).PackedGroups, func(b []byte) Part { return Part{Groups: b} })
+		writePages(&w, entries, (*store.TenantEntry).PackedVMs, func(b []byte) Part { return Part{VMs: b} })
 		writeAll(&w, slices.Collect(s.Operations.All.All()), func(some []model.StoredOperation) Part { return Part{Operations: some} })
 		writeAll(&w, store.ByKey(&s.Operations.Debt), func(some []*model.Debt) Part { return Part{Debts: some} })
 		writePacked(&w, requests, (*receipt.SeenRequest).Pack, func(b []byte) Part { return Part{Requests: b} })
@@ -182,6 +186,17 @@ func writePacked[T any](w *partWriter, records []T, pack func(*T, *model.Packer)
 	for i := range records {
 		pack(&records[i], &w.packer)
 		w.flush(packedPerPart, wrap)
+	}
+	w.flush(1, wrap)
+}
+
+// writePages copies records as the tenants' pages hold them.
+func writePages(w *partWriter, tenants []*store.TenantEntry, records func(*store.TenantEntry) iter.Seq[[]byte], wrap func([]byte) Part) {
+	for _, t := range tenants {
+		for record := range records(t) {
+			w.packer.Bytes = append(w.packer.Bytes, record...)
+			w.flush(packedPerPart, wrap)
+		}
 	}
 	w.flush(1, wrap)
 }

@@ -75,12 +75,6 @@ func (s *View) FollowersFull(t id.Tenant) bool {
 	return len(s.Followers.Get(t)) >= rollout.WindowCap
 }
 
-// InRules reports whether a group has a rule, or is the peer of one.
-func (s *View) InRules(g id.Group) bool {
-	use := s.GroupUses.Get(g)
-	return len(s.FindGroup(g).RulesOrNone()) > 0 || use != nil && use.Referrers.Len() > 0
-}
-
 func (s *View) IsEnforced(t id.Tenant, a model.Awaited) bool {
 	waits := func(t id.Tenant) bool { return !s.Enforced(t, a.Version) }
 	return (t == id.Fleet || !waits(t)) && !slices.ContainsFunc(a.Tenants, waits)

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/names"
@@ -31,9 +30,11 @@ func (s *View) DelegationOf(given []string) (d policy.Delegation, err *model.Err
 	if d.Zones, err = cleanZones(given); err != nil || d.Zones == nil {
 		return d, err
 	}
-	for v := range s.StoredVMs.Values() {
-		if text := strings.ToLower(v.Name); d.ZoneOf(text) != "" {
-			d.Kept = append(d.Kept, policy.KeptName{Tenant: v.Tenant, Text: text})
+	for t := range s.StoredTenants.Values() {
+		for text := range t.VMNames().From("") {
+			if d.ZoneOf(text) != "" {
+				d.Kept = append(d.Kept, policy.KeptName{Tenant: t.ID, Text: text})
+			}
 		}
 	}
 	slices.SortFunc(d.Kept, func(a, b policy.KeptName) int {

@@ -14,22 +14,23 @@ func (s *View) With(e *model.Excerpt) *View {
 	past.Addresses.Pools = s.Addresses.poolsAt(e.Version)
 	past.Network = s.Network.At(e.Version)
 	past.StoreTenant(e.Tenant)
+	t := past.EditTenant(e.Tenant.ID)
 	for _, g := range e.Groups {
 		slices.SortFunc(g.Rules, policy.Rule.Compare)
 		for _, end := range e.Ends[g.ID] {
 			g.SetDeadline(end.Rule, model.HeldByOwn, model.Deadline{Expires: end.Expires})
 		}
-		past.StoredGroups.Set(past.Gen, g.ID, g)
+		past.putGroup(t, g)
+		past.own(&past.groupOwners, &past.groupCount, newKey().group(g.ID), t.ID, false, true)
 	}
 	for _, b := range e.Blocks {
 		past.StoreBlock(model.BlockChange{After: b})
 	}
 	for _, v := range e.VMs {
-		past.StoredVMs.Set(past.Gen, v.ID, v)
-		past.Holders.Set(past.Gen, v.Addr, v.ID)
-		if v.Floating != 0 {
-			past.Holders.Set(past.Gen, v.Floating, v.ID)
-		}
+		past.putVM(t, v)
+		past.own(&past.vmOwners, &past.vmCount, newKey().vm(v.ID), t.ID, false, true)
+		past.readdress(v, 0, v.Addr)
+		past.readdress(v, 0, v.Floating)
 	}
 	for _, a := range e.Floating {
 		past.StoreFloating(&model.Floating{Addr: a, Tenant: e.Tenant.ID})

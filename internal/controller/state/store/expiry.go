@@ -17,17 +17,14 @@ func (a ExpiringGroup) Before(b ExpiringGroup) bool {
 }
 
 // indexDeadline follows the storing or the deletion of a group.
-func (s *Txn) indexDeadline(g id.Group, was, now model.Time) {
+func (s *Txn) indexDeadline(g *model.Group, was, now model.Time) {
 	if was != now && was != 0 {
-		var old ExpiringGroup
-		for old = range s.ExpiringGroups.From(ExpiringGroup{At: was, Group: g}) {
-			break
-		}
+		old := ExpiringGroup{was, g.ID, g.Tenant}
 		s.ExpiringGroups.Delete(s.Gen, old)
 		s.GroupAgenda.file(s.Gen, Dated[ExpiringGroup]{old.Tenant, was, old}, false)
 	}
 	if was != now && now != 0 {
-		next := ExpiringGroup{now, g, s.FindGroup(g).Tenant}
+		next := ExpiringGroup{now, g.ID, g.Tenant}
 		s.ExpiringGroups.Add(s.Gen, next)
 		s.GroupAgenda.file(s.Gen, Dated[ExpiringGroup]{next.Tenant, now, next}, true)
 	}

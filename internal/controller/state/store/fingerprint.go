@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -35,8 +37,8 @@ var recordKinds = []recordKind{
 			return model.FingerprintOf(&t.Tenant, slices.Collect(t.Blocks.All()))
 		})
 	}},
-	{"groups", func(s *View) fingerprint.Sum { return sumOf(s.StoredGroups.Values(), (*model.Group).Fingerprint) }},
-	{"VMs", func(s *View) fingerprint.Sum { return model.FingerprintOf(ByKey(&s.StoredVMs)) }},
+	{"groups", func(s *View) fingerprint.Sum { return s.sumOfPages(keyGroup) }},
+	{"VMs", func(s *View) fingerprint.Sum { return s.sumOfPages(keyVM) }},
 	{"disks", func(s *View) fingerprint.Sum { return model.FingerprintOf(s.StoredDisks.Values()) }},
 	{"snapshots", func(s *View) fingerprint.Sum {
 		return model.FingerprintOf(s.StoredRepository, s.Snapshots.All.Values(), s.Snapshots.Chores.All.Values())
@@ -88,6 +90,16 @@ func (s *Txn) CheckLoaded() error {
 func sumOf[T any](records iter.Seq[T], of func(T) fingerprint.Sum) (sum fingerprint.Sum) {
 	for record := range records {
 		sum += of(record)
+	}
+	return sum
+}
+
+// sumOfPages covers the bytes of one kind of record, whatever pages they are in. A load unpacks each and packs it again, so this shows what that has lost.
+func (s *View) sumOfPages(kind byte) (sum fingerprint.Sum) {
+	for t := range s.StoredTenants.Values() {
+		for record := range t.packed(kind) {
+			sum += fingerprint.Sum(xxhash.Sum64(record))
+		}
 	}
 	return sum
 }

@@ -55,6 +55,3 @@ func (s *View) FloatingAddrs(owner id.Tenant, cursor string, limit int) model.Pa
 	}
 	return page(&t.Floating, model.ParseAddr(cursor), limit, policy.Addr.String, func(_ policy.Addr, f *model.Floating) (*model.Floating, bool) { return f, true })
 }
-
-// Holder returns the VM of any tenant that has the address, as its own or as a floating one, or nil.
-func (s *View) Holder(a policy.Addr) *model.VM { return s.FindVM(s.Holders.Get(a)) }

@@ -4,38 +4,31 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// GroupUse is what stands in the way of deleting a group.
-type GroupUse struct {
-	cow.Editable
-	Members   cow.Sorted[id.VM, struct{}]
-	Referrers cow.Sorted[id.Group, int] // how many rules of each group have it as their peer
-}
-
-func (u *GroupUse) countReferrer(gen cow.Generation, g id.Group, by int) {
-	if rules := u.Referrers.Get(g) + by; rules == 0 {
-		u.Referrers.Delete(gen, g)
-	} else {
-		u.Referrers.Set(gen, g, rules)
-	}
-}
-
-func (s *View) FindGroup(target id.Group) *model.Group { return s.StoredGroups.Get(target) }
-
 // Group returns one of a tenant's groups, or nil.
 func (s *View) Group(owner id.Tenant, ref model.GroupRef) *model.Group {
-	if ref.ID == 0 {
-		ref.ID = s.TenantOrNone(owner).GroupNames.Get(fold.Text(ref.Name))
+	t := s.TenantOrNone(owner)
+	return t.Group(t.GroupID(ref))
+}
+
+// GroupID returns the id of one of the tenant's groups, or zero. It reads no rule.
+func (t *TenantEntry) GroupID(ref model.GroupRef) id.Group {
+	switch {
+	case ref.ID == 0:
+		return t.GroupNames().Get(fold.Text(ref.Name))
+	case t.PackedGroup(ref.ID) == nil:
+		return 0
 	}
-	if g := s.FindGroup(ref.ID); g != nil && g.Tenant == owner {
-		return g
-	}
-	return nil
+	return ref.ID
+}
+
+// GroupName returns the name of one of a tenant's groups, or the empty one. It reads no rule.
+func (s *View) GroupName(owner id.Tenant, g id.Group) string {
+	return s.TenantOrNone(owner).PackedGroup(g).Name()
 }
 
 // Groups lists a tenant's groups.
@@ -44,27 +37,21 @@ func (s *View) Groups(owner id.Tenant, cursor string, limit int) model.Page[*mod
 	if t == nil {
 		return model.Page[*model.Group]{}
 	}
-	return pageByName(s, &t.GroupNames, &t.GroupRenames, cursor, limit, func(_ string, key id.Group) (*model.Group, bool) {
-		g := s.FindGroup(key)
+	return pageByName(s, t.GroupNames(), &t.GroupRenames, cursor, limit, func(_ string, key id.Group) (*model.Group, bool) {
+		g := t.Group(key)
 		return g, g != nil
 	})
 }
 
-// MemberCount returns how many VMs are in a group.
-func (s *View) MemberCount(g id.Group) int {
-	if use := s.GroupUses.Get(g); use != nil {
-		return use.Members.Len()
-	}
-	return 0
+// MemberCount returns how many VMs are in one of a tenant's groups.
+func (s *View) MemberCount(owner id.Tenant, g id.Group) int {
+	return s.TenantOrNone(owner).MemberCount(g)
 }
 
 // Members lists the VMs in one of a tenant's groups, by id.
 func (s *View) Members(owner id.Tenant, g id.Group, cursor string, limit int) model.Page[*model.VM] {
-	use := s.GroupUses.Get(g)
-	if use == nil || s.Group(owner, model.GroupRef{ID: g}) == nil {
-		return model.Page[*model.VM]{}
-	}
-	return s.pageOfVMs(&use.Members, cursor, limit)
+	t := s.TenantOrNone(owner)
+	return pageOfVMs(t.Members(g), t.VM, cursor, limit)
 }
 
 // ListChanges compares a list with its group's rules. It fails with no state, or if a group that it names is not there yet.
@@ -102,26 +89,21 @@ func (s *View) ListChanges(t id.Tenant, group model.GroupRef, list []model.RuleS
 	return added, removed, true
 }
 
-// Referrers lists, by id, the groups that have a rule whose peer is the given group.
-func (s *View) Referrers(peer id.Group) (groups []id.Group) {
-	use := s.GroupUses.Get(peer)
-	if use == nil {
-		return nil
-	}
-	for g := range use.Referrers.All() {
+// Referrers lists, by id, a tenant's groups that have a rule whose peer is the given group.
+func (s *View) Referrers(owner id.Tenant, peer id.Group) (groups []id.Group) {
+	for g := range s.TenantOrNone(owner).Referrers(peer) {
 		groups = append(groups, g)
 	}
-	slices.Sort(groups)
 	return groups
 }
 
 func (s *View) ResolveRule(t id.Tenant, spec model.RuleSpec) (policy.Rule, bool) {
 	if spec.PeerName != "" {
-		peer := s.Group(t, model.GroupRef{ID: spec.Rule.Peer, Name: spec.PeerName})
-		if peer == nil {
+		peer := s.TenantOrNone(t).GroupID(model.GroupRef{ID: spec.Rule.Peer, Name: spec.PeerName})
+		if peer == 0 {
 			return policy.Rule{}, false
 		}
-		spec.Rule.Peer = peer.ID
+		spec.Rule.Peer = peer
 	}
 	return spec.Rule, true
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // VMCount is that of all tenants.
-func (s *View) VMCount() int { return s.StoredVMs.Len() }
+func (s *View) VMCount() int { return s.vmCount }
 
 // HostIDs lists the hosts, in no order.
 func (s *View) HostIDs() []id.Host { return slices.Collect(s.StoredHosts.Keys()) }
@@ -45,23 +45,25 @@ func (s *View) Occupied(target id.Host) bool {
 
 // AssetsOn lists a host's VMs.
 func (s *View) AssetsOn(target id.Host) (assets []model.Asset) {
-	for _, v := range s.VMsOn(s.StoredHosts.Get(target)) {
-		assets = append(assets, model.Asset{Tenant: v.Tenant, VM: v.ID})
+	for v, owner := range s.StoredHosts.Get(target).residents.All() {
+		assets = append(assets, model.Asset{Tenant: numberIn[id.Tenant](owner), VM: numberIn[id.VM](v)})
 	}
 	return assets
 }
 
 // Holding has nothing but the asset if the state lacks that.
 func (s *View) Holding(a model.Asset) model.Holding {
-	h := model.Holding{Asset: a}
-	if v := s.FindVM(a.VM); v != nil && v.Tenant == a.Tenant {
+	h, t := model.Holding{Asset: a}, s.TenantOrNone(a.Tenant)
+	if packed := t.PackedVM(a.VM); packed != nil {
+		var v model.VM
+		v.Unpack(new(readerOf(packed)))
 		h.Name, h.Host, h.Holds = v.Name, v.Host, v.Holds()
-	} else if f := s.Floating.Get(a.Addr); f != nil && f.Tenant == a.Tenant && s.Holder(a.Addr) == nil {
+	} else if f := s.Floating.Get(a.Addr); f != nil && f.Tenant == a.Tenant && s.HolderID(a.Tenant, a.Addr) == 0 {
 		h.Holds[model.HeldFloating] = 1
 	} else {
 		return h
 	}
-	h.TenantName = s.TenantOrNone(a.Tenant).Name
+	h.TenantName = t.Name
 	return h
 }
 
@@ -71,7 +73,7 @@ func (s *View) Assets() iter.Seq[model.Asset] {
 		var assets []model.Asset
 		for _, t := range ByKey(&s.StoredTenants) {
 			assets = assets[:0]
-			for _, v := range t.VMNames.All() {
+			for _, v := range t.VMNames().IDs() {
 				assets = append(assets, model.Asset{Tenant: t.ID, VM: v})
 			}
 			for addr := range t.Floating.All() {
@@ -90,17 +92,17 @@ func (s *View) Assets() iter.Seq[model.Asset] {
 // TouchedSince lists, in order, the assets whose Holding may differ in an earlier copy of the state, and all those on some hosts.
 // Its cost is that of the writes between the two, and of a look at each host.
 func (s *View) TouchedSince(earlier *View, also func(id.Host) bool) (assets []model.Asset) {
-	vms, addrs := s.StoredVMs.Written(&earlier.StoredVMs), s.Floating.Written(&earlier.Floating)
+	addrs := s.Floating.Written(&earlier.Floating)
 	for h := range s.StoredHosts.Keys() {
 		if also(h) {
 			assets = append(assets, s.AssetsOn(h)...)
 		}
 	}
-	for _, key := range model.SortedSet(vms) {
-		was, now := earlier.FindVM(key), s.FindVM(key)
-		for _, v := range [...]*model.VM{was, now} {
-			if v != nil && was != now {
-				assets, addrs = append(assets, model.Asset{Tenant: v.Tenant, VM: key}), append(addrs, v.Floating)
+	for _, t := range model.SortedSet(s.StoredTenants.Written(&earlier.StoredTenants)) {
+		for d := range s.TenantOrNone(t).pages.Since(earlier.TenantOrNone(t).pages) {
+			if d.Key[0] == keyVM {
+				assets = append(assets, model.Asset{Tenant: t, VM: numberIn[id.VM](d.Key[1:])})
+				addrs = append(addrs, model.PackedVM(d.Before).Floating(), model.PackedVM(d.After).Floating())
 			}
 		}
 	}

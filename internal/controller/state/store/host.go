@@ -16,7 +16,7 @@ import (
 type HostEntry struct {
 	cow.Editable
 	model.Host
-	Residents cow.Sorted[id.VM, struct{}]
+	residents cow.Tree // its VMs, each with its tenant
 	Disks     cow.Sorted[id.Disk, *model.Disk]
 	Bases     cow.Map[model.BaseFile, int] // how many of them lie on each
 }
@@ -80,12 +80,6 @@ func (s *View) Hosts(cursor string, limit int) model.Page[model.Host] {
 func (s *View) Admits(target id.Host, key [32]byte) bool {
 	h := s.StoredHosts.Get(target)
 	return h != nil && !h.Revoked && !h.Suspended && h.Key == key
-}
-
-func (s *View) VMsOn(h *HostEntry) []*model.VM {
-	vms := make([]*model.VM, 0, h.VMs)
-	cow.GetEach(&s.StoredVMs, h.Residents.Keys(), func(key *id.VM) id.VM { return *key }, func(_ *id.VM, v *model.VM) { vms = append(vms, v) })
-	return vms
 }
 
 // OpenMaintenances returns those of the host's Maintenances that are not yet done.

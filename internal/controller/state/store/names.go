@@ -16,7 +16,7 @@ func (s *View) LookUpName(owner id.Tenant, n names.Name) names.Answer {
 	a := names.Answer{Fact: names.Fact{Target: s.TargetOf(owner, n), At: s.StoredLedger.Version()}, Hosts: s.StoredLedger.Reach(owner)}
 	if a.Target.Group != 0 {
 		a.MembersFrom, a.Quarantined = s.StoredLedger.Naming(owner).GroupsSince, slices.ContainsFunc(t.Quarantines, IsProper)
-		a.HasMembers = s.hasMembersInForce(a.Target.Group)
+		a.HasMembers = t.hasMembersInForce(a.Target.Group)
 	}
 	a.HasChildren = t.hasNamesBeneath(n)
 	return a
@@ -29,19 +29,17 @@ func (s *View) MustNameGroups(owner id.Tenant, n names.Name) bool {
 }
 
 func (t *TenantEntry) hasNamesBeneath(n names.Name) bool {
-	below := fromTheRoot(n)
-	for key := range t.dottedNames.From(below + "\x00") {
-		return strings.HasPrefix(key, below)
+	below := nameKey(keyDotted, fromTheRoot(n))
+	for range t.pages.Scan(below, append(below, 0)) {
+		return true
 	}
 	return false
 }
 
-func (s *View) hasMembersInForce(g id.Group) bool {
-	if use := s.GroupUses.Get(g); use != nil {
-		for v := range use.Members.All() {
-			if s.FindVM(v).GroupsInForce() != nil {
-				return true
-			}
+func (t *TenantEntry) hasMembersInForce(g id.Group) bool {
+	for v := range t.Members(g).From(0) {
+		if t.VM(v).GroupsInForce() != nil {
+			return true
 		}
 	}
 	return false
@@ -60,33 +58,16 @@ func fromTheRoot(n names.Name) string {
 	return strings.Join(labels, ".") + "."
 }
 
-// indexDotted follows the name of a VM or a group. It is empty for one that does not exist.
-func (t *TenantEntry) indexDotted(gen cow.Generation, group bool, was, now string) {
-	if was == now {
-		return
+func (t *TenantEntry) countDotted(gen cow.Generation, group bool, name string, by int) {
+	if strings.Contains(name, ".") {
+		count(&t.pages, gen, nameKey(keyDotted, fromTheRoot(names.Name{Text: name, Group: group})), by)
 	}
-	count := func(text string, by int) {
-		if !strings.Contains(text, ".") {
-			return
-		}
-		key := fromTheRoot(names.Name{Text: text, Group: group})
-		if n := t.dottedNames.Get(key) + by; n == 0 {
-			t.dottedNames.Delete(gen, key)
-		} else {
-			t.dottedNames.Set(gen, key, n)
-		}
-	}
-	count(was, -1)
-	count(now, +1)
 }
 
 func (s *View) TargetOf(t id.Tenant, n names.Name) names.Target {
 	if n.Group {
 		key, _ := id.ParseGroup(n.Text)
-		if g := s.Group(t, model.GroupRef{ID: key, Name: n.Text}); g != nil {
-			return names.Target{Group: g.ID}
-		}
-		return names.Target{}
+		return names.Target{Group: s.TenantOrNone(t).GroupID(model.GroupRef{ID: key, Name: n.Text})}
 	}
 	key, _ := id.ParseVM(n.Text)
 	if v := s.VM(t, model.VMRef{ID: key, Name: n.Text}); v != nil {

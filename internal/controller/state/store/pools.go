@@ -62,9 +62,9 @@ func (s *View) HeldRefusal() *model.Error {
 // owners gives the tenant of each wanted address that one has.
 func (s *View) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant {
 	owners := map[policy.Addr]id.Tenant{}
-	for v := range s.StoredVMs.Values() {
-		if wanted(v.Addr) {
-			owners[v.Addr] = v.Tenant
+	for a, t := range s.heldAddresses {
+		if wanted(a) {
+			owners[a] = t
 		}
 	}
 	for f := range s.Floating.Values() {

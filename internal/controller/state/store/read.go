@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -19,7 +20,7 @@ func (s *View) HostVMs(target id.Host, cursor string, limit int) model.Page[*mod
 	if h == nil {
 		return model.Page[*model.VM]{}
 	}
-	return s.pageOfVMs(&h.Residents, cursor, limit)
+	return pageOfVMs(VMSet{pages: h.residents}, s.FindVM, cursor, limit)
 }
 
 // Token returns a token by id, or nil.
@@ -35,9 +36,9 @@ func (s *View) Tokens(owner id.Tenant, cursor string, limit int) model.Page[*mod
 // Counts sizes up the state, at a cost that does not grow with it.
 func (s *View) Counts() model.Counts {
 	c := model.Counts{
-		Tenants: s.StoredTenants.Len(), VMs: s.StoredVMs.Len(), Groups: s.StoredGroups.Len(), Rules: s.RuleCount, Hosts: s.StoredHosts.Len(),
+		Tenants: s.StoredTenants.Len(), VMs: s.vmCount, Groups: s.groupCount, Rules: s.RuleCount, Hosts: s.StoredHosts.Len(),
 		AddressesFree: len(s.Addresses.Freed), VMsAtFlowLimit: s.troubles.atFlowLimit,
-		SlowHosts: s.StoredSlowHosts.Len(), VMsCrashed: s.troubles.crashed, VMsFailed: s.troubles.down.Len() - s.troubles.crashed,
+		SlowHosts: s.StoredSlowHosts.Len(), VMsCrashed: s.troubles.crashed, VMsFailed: s.troubles.downCount - s.troubles.crashed,
 	}
 	for _, p := range s.Addresses.Pools {
 		if !p.Floating {
@@ -49,15 +50,20 @@ func (s *View) Counts() model.Counts {
 	return c
 }
 
-func (s *View) pageOfVMs(set *cow.Sorted[id.VM, struct{}], cursor string, limit int) model.Page[*model.VM] {
+func pageOfVMs(set VMSet, find func(id.VM) *model.VM, cursor string, limit int) model.Page[*model.VM] {
 	after, _ := id.ParseVM(cursor)
-	return page(set, after, limit, id.VM.String, func(v id.VM, _ struct{}) (*model.VM, bool) { return s.FindVM(v), true })
+	return page(set, after, limit, id.VM.String, func(v id.VM, _ struct{}) (*model.VM, bool) { return find(v), true })
 }
 
 // mostPassedOver ends a page early, even an empty one, so that a list which few objects match costs no more than any other.
 const mostPassedOver = 10_000
 
-func page[K cmp.Ordered, V, T any](index *cow.Sorted[K, V], after K, limit int, cursor func(K) string, item func(K, V) (T, bool)) model.Page[T] {
+// ordered is an index that a page can be read from.
+type ordered[K, V any] interface {
+	From(K) iter.Seq2[K, V]
+}
+
+func page[K cmp.Ordered, V, T any](index ordered[K, V], after K, limit int, cursor func(K) string, item func(K, V) (T, bool)) model.Page[T] {
 	var p model.Page[T]
 	var last K
 	passedOver := 0

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -24,30 +23,25 @@ func (n Natural) Tenants(cursor string, limit int) model.Page[model.Tenant] {
 
 // Groups lists a tenant's groups.
 func (n Natural) Groups(owner id.Tenant, cursor string, limit int) model.Page[*model.Group] {
-	return naturalPage(n.state.TenantOrNone(owner).GroupNames.All(), cursor, limit, n.state.FindGroup)
+	t := n.state.TenantOrNone(owner)
+	return naturalPage(t.GroupNames().From(""), cursor, limit, t.Group)
 }
 
 // VMs lists a tenant's VMs. If keep is not nil, it leaves out those that it refuses.
 func (n Natural) VMs(owner id.Tenant, cursor string, limit int, keep func(*model.VM) bool) model.Page[*model.VM] {
-	wanted := func(v id.VM) bool { return keep == nil || keep(n.state.FindVM(v)) }
-	return filteredNaturalPage(n.state.TenantOrNone(owner).VMNames.All(), cursor, limit, wanted, n.state.FindVM)
+	t, tried := n.state.TenantOrNone(owner), new(model.VM)
+	wanted := func(v id.VM) bool { return keep == nil || keep(unpackVM(t.PackedVM(v), tried)) }
+	return filteredNaturalPage(t.VMNames().From(""), cursor, limit, wanted, t.VM)
 }
 
 // Members lists a group's VMs.
 func (n Natural) Members(owner id.Tenant, g id.Group, cursor string, limit int) model.Page[*model.VM] {
-	use := n.state.GroupUses.Get(g)
-	if use == nil || n.state.Group(owner, model.GroupRef{ID: g}) == nil {
-		return model.Page[*model.VM]{}
-	}
+	t := n.state.TenantOrNone(owner)
 	// To go through the index of names costs about a quarter as much as to fetch as many VMs for theirs.
-	if names := &n.state.TenantOrNone(owner).VMNames; 4*use.Members.Len() > names.Len() {
-		isMember := func(v id.VM) bool {
-			_, is := use.Members.Lookup(v)
-			return is
-		}
-		return filteredNaturalPage(names.All(), cursor, limit, isMember, n.state.FindVM)
+	if 4*t.MemberCount(g) > t.Usage.VMs {
+		return filteredNaturalPage(t.VMNames().From(""), cursor, limit, t.Members(g).Has, t.VM)
 	}
-	return n.pageOfVMs(&use.Members, cursor, limit, func(v *model.VM) string { return fold.Text(v.Name) })
+	return naturalPageOfVMs(t.Members(g), cursor, limit, func(v id.VM) string { return fold.Text(t.PackedVM(v).Name()) }, t.VM)
 }
 
 // HostVMs lists the VMs on a host.
@@ -56,12 +50,12 @@ func (n Natural) HostVMs(target id.Host, cursor string, limit int) model.Page[*m
 	if h == nil {
 		return model.Page[*model.VM]{}
 	}
-	return n.pageOfVMs(&h.Residents, cursor, limit, nameAmongTenants)
+	return naturalPageOfVMs(VMSet{pages: h.residents}, cursor, limit, n.nameAmongTenants, n.state.FindVM)
 }
 
 // FailedVMs lists the crashed and the failed VMs of all tenants.
 func (n Natural) FailedVMs(cursor string, limit int) model.Page[*model.VM] {
-	return n.pageOfVMs(&n.state.troubles.down, cursor, limit, nameAmongTenants)
+	return naturalPageOfVMs(VMSet{pages: n.state.troubles.down}, cursor, limit, n.nameAmongTenants, n.state.FindVM)
 }
 
 // DiskSnapshots lists those of a tenant's snapshots that keep accepts.
@@ -78,17 +72,19 @@ func (n Natural) DiskSnapshots(owner id.Tenant, cursor string, limit int, keep f
 }
 
 // nameAmongTenants tells apart the VMs that have one name in several tenants.
-func nameAmongTenants(v *model.VM) string { return fold.Text(v.Name) + " " + v.ID.String() }
+func (n Natural) nameAmongTenants(v id.VM) string {
+	return fold.Text(n.state.TenantOrNone(n.state.OwnerOfVM(v)).PackedVM(v).Name()) + " " + v.String()
+}
 
-func (n Natural) pageOfVMs(set *cow.Sorted[id.VM, struct{}], cursor string, limit int, name func(*model.VM) string) model.Page[*model.VM] {
+func naturalPageOfVMs(set VMSet, cursor string, limit int, name func(id.VM) string, find func(id.VM) *model.VM) model.Page[*model.VM] {
 	names := func(yield func(string, id.VM) bool) {
-		for key := range set.All() {
-			if !yield(name(n.state.FindVM(key)), key) {
+		for key := range set.From(0) {
+			if !yield(name(key), key) {
 				return
 			}
 		}
 	}
-	return naturalPage(names, cursor, limit, n.state.FindVM)
+	return naturalPage(names, cursor, limit, find)
 }
 
 func naturalPage[ID, T any](names iter.Seq2[string, ID], cursor string, limit int, item func(ID) T) model.Page[T] {

@@ -53,7 +53,7 @@ func (s *View) Continues(owner id.Tenant, cursor string) bool {
 }
 
 // pageByName is page for objects that can be renamed. item must refuse one that no longer exists.
-func pageByName[ID comparable, T any](s *View, names *cow.Sorted[string, ID], r *renames[ID], cursor string, limit int, item func(string, ID) (T, bool)) model.Page[T] {
+func pageByName[ID comparable, T any](s *View, names ordered[string, ID], r *renames[ID], cursor string, limit int, item func(string, ID) (T, bool)) model.Page[T] {
 	after, began := s.splitCursor(cursor)
 	first, _ := slices.BinarySearchFunc(r.List, began+1, func(n renamed[ID], v id.Version) int { return cmp.Compare(n.version, v) })
 	if since := r.List[first:]; len(since) > 0 {

@@ -50,22 +50,20 @@ func (s *View) NoteChanges(n *model.HostNote) bool {
 // troubles indexes what hosts have reported to be wrong with VMs.
 type troubles struct {
 	// down has the VMs whose status is crashed or failed.
-	down                 cow.Sorted[id.VM, struct{}]
-	crashed, atFlowLimit int
+	down                            cow.Tree
+	downCount, crashed, atFlowLimit int
 }
 
-func (s *Txn) IndexTroubles(was, now *model.VM) {
+func (s *Txn) indexTroubles(was, now *model.VM) {
 	t := &s.troubles
 	t.atFlowLimit += model.CountTrue(now.Signs.Has(vm.AtFlowLimit)) - model.CountTrue(was.Signs.Has(vm.AtFlowLimit))
 	t.crashed += model.CountTrue(now.Reported == vm.Crashed) - model.CountTrue(was.Reported == vm.Crashed)
-	if was.IsDown() != now.IsDown() {
-		include(s.Gen, &t.down, max(was.ID, now.ID), now.IsDown())
-	}
+	s.own(&t.down, &t.downCount, newKey().vm(max(was.ID, now.ID)), now.Tenant, was.IsDown(), now.IsDown())
 }
 
 // FailedVMs lists the crashed and the failed VMs of all tenants, by id.
 func (s *View) FailedVMs(cursor string, limit int) model.Page[*model.VM] {
-	return s.pageOfVMs(&s.troubles.down, cursor, limit)
+	return pageOfVMs(VMSet{pages: s.troubles.down}, s.FindVM, cursor, limit)
 }
 
 // Assignments returns the VMs that a host should have, by id, and the version at which they last changed.

@@ -14,13 +14,10 @@ import (
 type TenantEntry struct {
 	cow.Editable
 	model.Tenant
-	VMNames    cow.Sorted[string, id.VM]
-	GroupNames cow.Sorted[string, id.Group]
-	Floating   cow.Sorted[policy.Addr, *model.Floating]
-	Blocks     cow.Set[*model.Block]
+	pages    cow.Tree // see pages.go
+	Floating cow.Sorted[policy.Addr, *model.Floating]
+	Blocks   cow.Set[*model.Block]
 
-	// dottedNames counts the holders of each name that has a dot, by fromTheRoot. Within one change there may be two.
-	dottedNames  cow.Sorted[string, int]
 	VMRenames    renames[id.VM]
 	GroupRenames renames[id.Group]
 }

@@ -24,6 +24,8 @@ type Txn struct {
 	Requests receipt.Requests
 	Receipts *receipt.Receipts
 	SavedAs  []fingerprint.Sum // by recordKinds, if it came from a snapshot
+
+	packing []byte // used again for each record
 }
 
 // New returns the state before Genesis.

@@ -69,8 +69,6 @@ func (s *View) Ledger() *rollout.Ledger { return s.StoredLedger }
 // tenancy holds the tenants and their records.
 type tenancy struct {
 	StoredTenants cow.Map[id.Tenant, *TenantEntry]
-	StoredVMs     cow.Map[id.VM, *model.VM]
-	StoredGroups  cow.Map[id.Group, *model.Group]
 	Floating      cow.Map[policy.Addr, *model.Floating]
 	Followers     cow.Map[id.Tenant, []id.Version]    // see Enforced; only appended to and cut from the front
 	Awaited       cow.Map[id.Tenant, []model.Awaited] // in order; only appended to, or replaced
@@ -78,9 +76,11 @@ type tenancy struct {
 	Snapshots     diskSnapshots
 
 	// The rest is indexes.
-	TenantNames    cow.Sorted[string, id.Tenant]
-	GroupUses      cow.Map[id.Group, *GroupUse]
-	Holders        cow.Map[policy.Addr, id.VM] // of own and floating addresses
+	TenantNames cow.Sorted[string, id.Tenant]
+	// vmOwners and groupOwners have the tenant of each id. holders has the VM for each own or floating address and its tenant.
+	vmOwners, groupOwners, holders cow.Tree
+	vmCount, groupCount            int
+
 	ImageUses      cow.Map[string, int]
 	Seconded       cow.Set[TenantVM] // the VMs whose Second is not zero
 	Spreads        SpreadGroups

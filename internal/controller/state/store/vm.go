@@ -9,23 +9,18 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// FindVM returns a VM of any tenant, or nil.
-func (s *View) FindVM(target id.VM) *model.VM { return s.StoredVMs.Get(target) }
-
 // VM returns one of a tenant's VMs, or nil.
 func (s *View) VM(owner id.Tenant, ref model.VMRef) *model.VM {
+	t := s.TenantOrNone(owner)
 	if ref.ID == 0 {
-		ref.ID = s.TenantOrNone(owner).VMNames.Get(fold.Text(ref.Name))
+		ref.ID = t.VMNames().Get(fold.Text(ref.Name))
 	}
-	if v := s.FindVM(ref.ID); v != nil && v.Tenant == owner {
-		return v
-	}
-	return nil
+	return t.VM(ref.ID)
 }
 
 // VMAt returns the tenant's VM that has the address, or nil.
 func (s *View) VMAt(owner id.Tenant, addr policy.Addr) *model.VM {
-	if v := s.Holder(addr); v != nil && v.Tenant == owner && v.Addr == addr {
+	if v := s.TenantOrNone(owner).VM(s.HolderID(owner, addr)); v != nil && v.Addr == addr {
 		return v
 	}
 	return nil
@@ -37,20 +32,16 @@ func (s *View) VMs(owner id.Tenant, cursor string, limit int, keep func(*model.V
 	if t == nil {
 		return model.Page[*model.VM]{}
 	}
-	return pageByName(s, &t.VMNames, &t.VMRenames, cursor, limit, func(_ string, key id.VM) (*model.VM, bool) {
-		v := s.FindVM(key)
-		return v, v != nil && (keep == nil || keep(v))
-	})
-}
-
-// PrefetchVMs brings the VMs that some items name into the cache. The result means nothing, but the caller must use it.
-func PrefetchVMs[T any](s *View, items []T, vmOf func(*T) id.VM) (sum int) {
-	cow.GetEach(&s.StoredVMs, items, vmOf, func(_ *T, v *model.VM) {
-		if v != nil {
-			sum += v.Peek()
+	var refused *model.VM // whose memory serves for the next
+	return pageByName(s, t.VMNames(), &t.VMRenames, cursor, limit, func(_ string, key id.VM) (*model.VM, bool) {
+		v := unpackVM(t.PackedVM(key), refused)
+		if v == nil || keep != nil && !keep(v) {
+			refused = v
+			return nil, false
 		}
+		refused = nil
+		return v, true
 	})
-	return sum
 }
 
 // CheckConsole says why a token cannot have a VM's console, be it to open a session or to go on with one.
@@ -77,9 +68,12 @@ func (s *View) CheckConsole(t *model.Token, tenant id.Tenant, target id.VM) *mod
 
 // LostConsoles returns the commands that end the sessions of a controller's other runs. It looks at every VM.
 func (s *View) LostConsoles(controller string, run uint64) (ends []*model.CloseConsole) {
-	for _, v := range s.StoredVMs.All() {
-		if c := v.Console; c != nil && c.Relay.Controller == controller && c.Relay.Run != run {
-			ends = append(ends, &model.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: c.Opened, Why: "it ended when its controller stopped, which has now started again"})
+	for t := range s.StoredTenants.Values() {
+		for packed := range t.PackedVMs() {
+			if c := model.PackedVM(packed).Console(); c != nil && c.Relay.Controller == controller && c.Relay.Run != run {
+				v := unpackVM(packed, nil)
+				ends = append(ends, &model.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: c.Opened, Why: "it ended when its controller stopped, which has now started again"})
+			}
 		}
 	}
 	return ends

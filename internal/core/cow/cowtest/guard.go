@@ -84,6 +84,7 @@ func (g *Guard) sum(v reflect.Value) (sum uint64) {
 			return mix(1, g.sum(v.Elem()))
 		}
 	case v.Type() == reflect.TypeFor[[]byte]():
+		g.visits += v.Len()
 		return maphash.Bytes(seed, v.Bytes())
 	case kind == reflect.Slice || kind == reflect.Array:
 		for i := range v.Len() {

@@ -1,0 +1,114 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Lookahead gathers what is soon to be read or written, and then brings it all into the processor's cache at once.
+// One goroutine may use it again and again.
+type Lookahead struct {
+	probes []cow.Probe
+	keys   key
+	sum    int // keeps the compiler from dropping the reads
+}
+
+func (l *Lookahead) add(t cow.Tree, k key) {
+	l.keys = append(l.keys, k...)
+	l.probes = append(l.probes, cow.Probe{Tree: t, Key: l.keys[len(l.keys)-len(k):]})
+}
+
+// Group asks for a group's record.
+func (l *Lookahead) Group(t *TenantEntry, g id.Group) {
+	l.add(t.pages, newKey().kind(keyGroup).group(g))
+}
+
+// Referrer asks for the count of a group's rules that name a peer.
+func (l *Lookahead) Referrer(t *TenantEntry, peer, g id.Group) {
+	l.add(t.pages, newKey().use(peer, useReferrer).group(g))
+}
+
+// Member asks for a VM's place in a group, and for the group's name.
+func (l *Lookahead) Member(t *TenantEntry, g id.Group, v id.VM) {
+	l.Group(t, g)
+	l.add(t.pages, newKey().use(g, useMember).vm(v))
+}
+
+// VM asks for a VM's record.
+func (l *Lookahead) VM(t *TenantEntry, v id.VM) { l.add(t.pages, newKey().kind(keyVM).vm(v)) }
+
+// VMName asks for the place of a VM's name.
+func (l *Lookahead) VMName(t *TenantEntry, name string) {
+	l.add(t.pages, nameKey(keyVMName, fold.Text(name)))
+}
+
+// Owner asks for the entry that says whose a VM is.
+func (l *Lookahead) Owner(s *View, v id.VM) { l.add(s.vmOwners, newKey().vm(v)) }
+
+// Holder asks for the entry that says who has an address.
+func (l *Lookahead) Holder(s *View, t id.Tenant, a policy.Addr) {
+	l.add(s.holders, newKey().number(uint32(a)).number(uint32(t)))
+}
+
+// Read reads all that has been asked for since its last call.
+func (l *Lookahead) Read() {
+	l.sum += cow.Prefetch(l.probes)
+	l.reset()
+}
+
+func (l *Lookahead) reset() {
+	clear(l.probes)
+	l.probes, l.keys = l.probes[:0], l.keys[:0]
+}
+
+// Wanted names a VM. Its tenant is zero if that is not known.
+type Wanted struct {
+	Tenant id.Tenant
+	VM     id.VM
+}
+
+// ReadVMs gives use each of some VMs, as nil if it does not exist. It is several times quicker than a look-up for each.
+func (l *Lookahead) ReadVMs(s *View, wanted []Wanted, use func(*Wanted, model.PackedVM)) {
+	const atOnce = 32
+	for some := range slices.Chunk(wanted, atOnce) {
+		for _, w := range some {
+			if w.Tenant == 0 {
+				l.Owner(s, w.VM)
+			}
+		}
+		l.Read()
+		tenantOf := func(w *Wanted) id.Tenant {
+			if w.Tenant == 0 {
+				w.Tenant = s.OwnerOfVM(w.VM)
+			}
+			return w.Tenant
+		}
+		cow.GetEach(&s.StoredTenants, some, tenantOf, func(w *Wanted, t *TenantEntry) {
+			if t == nil {
+				t = &emptyTenant
+			}
+			l.VM(t, w.VM)
+		})
+		l.sum += cow.Prefetch(l.probes)
+		for i, p := range l.probes {
+			use(&some[i], p.Tree.Get(p.Key))
+		}
+		l.reset()
+	}
+}
+
+// PrefetchVMs brings the VMs that some items name into the cache. The result means nothing, but the caller must use it.
+func PrefetchVMs[T any](s *View, items []T, vmOf func(*T) id.VM) int {
+	wanted := make([]Wanted, len(items))
+	for i := range items {
+		wanted[i].VM = vmOf(&items[i])
+	}
+	var l Lookahead
+	l.ReadVMs(s, wanted, func(*Wanted, model.PackedVM) {})
+	return l.sum
+}
