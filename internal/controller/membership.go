@@ -60,13 +60,15 @@ func (c *controller) trySeat(ctx context.Context, record state.Controller) error
 func (c *controller) followAddresses(ctx context.Context, keeper *reachable.Keeper) {
 	var own policy.OwnAddresses
 	own.Update(c.Now(), c.recordedAddresses(c.replica.State()))
+	var stuck []policy.Addr
 	for pause.For(ctx, addressesEvery) == nil {
 		now, err := c.Record()
 		if err == nil {
-			now.Bound = own.Update(c.Now(), now.Bound)
+			present := now.Bound
+			now.Bound = own.Update(c.Now(), slices.Concat(present, stuck))
 			if keeper != nil {
 				st := c.replica.State()
-				keeper.Follow(policy.AddressView{Recorded: c.recordedAddresses(st), At: st.Ledger().Version(), Enforced: st.EnforcedUpTo(id.Fleet), Own: now.Bound})
+				stuck = keeper.Follow(policy.AddressView{Recorded: c.recordedAddresses(st), At: st.Ledger().Version(), Enforced: st.EnforcedUpTo(id.Fleet), Own: now.Bound}, present)
 			}
 			err = c.putRecord(ctx, now)
 		}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -17,6 +18,7 @@ func (d *daemon) watchAddresses() {
 	atStart := d.core.Addresses()
 	d.mu.Unlock()
 	keeper := reachable.Open(d.ReachableFile, atStart, d.Log)
+	var stuck []policy.Addr
 	for pause.For(d.alive.ctx, time.Second) == nil {
 		addrs, err := d.Addresses()
 		if err != nil {
@@ -26,11 +28,11 @@ func (d *daemon) watchAddresses() {
 		var view policy.AddressView
 		var heard bool
 		d.do(func(now time.Time) {
-			d.core.SetAddresses(now, addrs)
+			d.core.SetAddresses(now, slices.Concat(addrs, stuck))
 			view, heard = d.core.ReachableView()
 		})
 		if heard {
-			keeper.Follow(view)
+			stuck = keeper.Follow(view, addrs)
 		}
 	}
 }

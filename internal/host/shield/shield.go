@@ -8,6 +8,7 @@ package shield
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"go4.org/netipx"
@@ -28,11 +29,11 @@ type Shield struct {
 	written   *netipx.IPSet
 }
 
-// Refresh brings the table up to date, and repairs it. While a list cannot be read, it holds to what it last wrote, or else does without that list.
+// Refresh brings the table up to date, and repairs it. While a list cannot be read, it holds to what it last wrote of the addresses that the machine still has, or else does without that list.
 func (s *Shield) Refresh() error {
 	open, unread := s.open()
 	if unread != nil && s.written != nil {
-		open = s.written
+		open = stillOwn(s.written)
 	}
 	var err error
 	switch {
@@ -57,31 +58,45 @@ func (s *Shield) Refresh() error {
 
 // open returns nil if no node has a list. With an error, it returns what it could read.
 func (s *Shield) open() (*netipx.IPSet, error) {
-	var set netipx.IPSetBuilder
+	var admitted []netip.Addr
 	var listed bool
 	var unread error
 	for _, file := range s.Files {
 		list, err := reachable.Read(file)
 		listed, unread = listed || list != nil || err != nil, errors.Join(unread, err)
-		if list == nil {
-			continue
-		}
-		for _, a := range list.Addresses {
-			set.Add(a)
+		if list != nil {
+			admitted = append(admitted, list.Addresses...)
 		}
 	}
 	if !listed {
 		return nil, nil
 	}
 	_, forVMs, unlisted := Addresses()
-	for _, a := range forVMs {
+	open, invalid := withNonUnicast(slices.Concat(admitted, forVMs)).IPSet()
+	return open, errors.Join(unread, unlisted, invalid)
+}
+
+func withNonUnicast(addrs []netip.Addr) *netipx.IPSetBuilder {
+	set := new(netipx.IPSetBuilder)
+	for _, a := range addrs {
 		set.Add(a)
 	}
 	for _, block := range policy.NotUnicastBlocks {
 		set.AddPrefix(netip.PrefixFrom(block.Addr.IP(), int(block.Bits)))
 	}
-	open, invalid := set.IPSet()
-	return open, errors.Join(unread, unlisted, invalid)
+	return set
+}
+
+// stillOwn leaves out the addresses that the machine has lost, since the cluster may open those.
+func stillOwn(open *netipx.IPSet) *netipx.IPSet {
+	own, forVMs, err := Addresses()
+	if err != nil {
+		return open
+	}
+	set := withNonUnicast(slices.Concat(own, forVMs))
+	set.Intersect(open)
+	kept, _ := set.IPSet() // Its addresses are the kernel's, and so valid.
+	return kept
 }
 
 // Addresses lists the machine's IPv4 addresses. The operator marks one that is meant for VMs by giving it "scope host".

@@ -70,7 +70,7 @@ func (s *site) sendWithTTL(ttl int) {
 }
 
 func (s *site) hear(barred []policy.Addr) {
-	s.keeper.Follow(policy.AddressView{Own: s.own, Recorded: barred})
+	s.keeper.Follow(policy.AddressView{Own: s.own, Recorded: barred}, s.own)
 	s.ok(s.machine.Do(s.shield.Refresh))
 }
 
@@ -178,6 +178,16 @@ func TestADamagedListOpensNothing(t *testing.T) {
 	s.hear([]policy.Addr{policy.AddrFrom(enrolled)})
 	s.expect("once the daemon has started", stranger, gained, false)
 	s.expect("once the daemon has started", stranger, enrolled, true)
+}
+
+func TestAShieldThatCannotReadItsListShutsAnAddressThatIsLost(t *testing.T) {
+	s := newSite(t)
+	gained := s.gain("198.51.100.7", "")
+	s.hear([]policy.Addr{policy.AddrFrom(gained)})
+	s.ok(os.WriteFile(s.shield.Files[0], []byte("{junk"), 0o600))
+	s.ok(s.try(s.machine, "ip address del 198.51.100.7/32 dev "+namespace.Uplink))
+	_ = s.machine.Do(s.shield.Refresh) // It complains of the list.
+	s.expect("when it comes back", stranger, s.gain("198.51.100.7", ""), false)
 }
 
 func TestAServiceForVMsAndALoweredShieldTakeCalls(t *testing.T) {

@@ -37,7 +37,7 @@ func TestAHostsAddressInAClosedNetworkStaysClosedAsThatOpens(t *testing.T) {
 // takesCalls has a host's agent bring its list of reachable addresses up to date, and reads that as its shield would.
 func takesCalls(t *testing.T, m *host, file string, a policy.Addr) bool {
 	view, _ := m.agent.core.ReachableView()
-	reachable.Open(file, nil, slog.Default()).Follow(view)
+	reachable.Open(file, nil, slog.Default()).Follow(view, view.Own)
 	list, err := reachable.Read(file)
 	if err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@
 package reachable
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -22,6 +23,7 @@ const format = 1
 type List struct {
 	Format int `json:"format"`
 	// Addresses are the machine's own. One stays for as long as the machine has it, so no outage or restore can lock an operator out.
+	// It goes as soon as the machine has lost it, which is a minute before the cluster is told.
 	Addresses []netip.Addr `json:"addresses"`
 }
 
@@ -38,10 +40,12 @@ func Read(path string) (*List, error) {
 
 // A Keeper follows a machine's views.
 type Keeper struct {
-	path    string
-	log     *slog.Logger
-	list    *List
-	unsaved bool
+	path  string
+	log   *slog.Logger
+	write func(path string, value any) error
+	// list also has the addresses that linger, so that one which comes back takes calls at once. saved is what the file was last known to have.
+	list, saved *List
+	unsaved     bool
 	// awaited is the oldest view that is not known to be enforced.
 	awaited *policy.AddressView
 }
@@ -50,7 +54,7 @@ type Keeper struct {
 // A damaged one is no first, and gives way to an empty one.
 func Open(path string, own []policy.Addr, log *slog.Logger) *Keeper {
 	list, err := Read(path)
-	k := &Keeper{path: path, log: log, list: list}
+	k := &Keeper{path: path, log: log, write: settings.Write, list: list, saved: list}
 	if err != nil {
 		log.Warn("starting a new list of this machine's reachable addresses", "err", err)
 		own = nil
@@ -60,13 +64,15 @@ func Open(path string, own []policy.Addr, log *slog.Logger) *Keeper {
 		for _, a := range own {
 			first.Addresses = append(first.Addresses, a.IP())
 		}
+		k.list = first
 		k.save(first)
 	}
 	return k
 }
 
-// Follow takes the newest view, and saves the list unless the file has it.
-func (k *Keeper) Follow(v policy.AddressView) {
+// Follow takes the newest view and the addresses that the machine has now, and saves the list unless the file has it.
+// It returns those that it could not take out of the file. The machine would take calls there if it got them back, so it must report them as its own.
+func (k *Keeper) Follow(v policy.AddressView, present []policy.Addr) (stuck []policy.Addr) {
 	if k.awaited == nil || v.At < k.awaited.At || v.Enforced == 0 { // A restore forgets addresses, and its versions can fall.
 		k.awaited = &v
 	}
@@ -77,25 +83,38 @@ func (k *Keeper) Follow(v policy.AddressView) {
 		enforced, k.awaited = k.awaited, &v
 	}
 
-	next := &List{Format: format}
+	present = slices.Sorted(slices.Values(present))
+	kept, next := new(List), &List{Format: format}
 	for _, a := range v.Own {
 		if k.list.has(a) || slices.Contains(v.Joined, a) || enforced != nil && records(enforced, a) && records(&v, a) {
-			next.Addresses = append(next.Addresses, a.IP())
+			kept.Addresses = append(kept.Addresses, a.IP())
+			if _, has := slices.BinarySearch(present, a); has {
+				next.Addresses = append(next.Addresses, a.IP())
+			}
 		}
 	}
+	k.list = kept
 
-	if saved, _ := Read(k.path); saved == nil || !slices.Equal(saved.Addresses, next.Addresses) {
+	read, _ := Read(k.path)
+	if k.saved = cmp.Or(read, k.saved, new(List)); read == nil || !slices.Equal(read.Addresses, next.Addresses) {
 		k.save(next)
 	}
-	k.list = next
+	for _, ip := range k.saved.Addresses {
+		if a := policy.AddrFrom(ip); !next.has(a) {
+			stuck = append(stuck, a)
+		}
+	}
+	return stuck
 }
 
 func (k *Keeper) save(next *List) {
-	err := settings.Write(k.path, next)
+	err := k.write(k.path, next)
 	if err != nil && !k.unsaved {
-		k.log.Error("cannot save the list of this machine's reachable addresses, so new ones stay shut", "err", err)
+		k.log.Error("cannot save the list of this machine's reachable addresses, so new ones stay shut, and lost ones stay closed to VMs", "err", err)
 	}
-	k.list, k.unsaved = next, err != nil
+	if k.unsaved = err != nil; err == nil {
+		k.saved = next
+	}
 }
 
 func (l *List) has(a policy.Addr) bool {
