@@ -28,5 +28,9 @@ A mirror that completes drains the disk first, and was never at risk. `TestQEMUO
 
 **Rejected.** The mode `background` has no such writes, but a guest that writes fast would never let it converge. A cancel without force never ends once the target is gone.
 
-**What is left.** A mirror still ends by itself if the source cannot read its own layer's tables in the job's first scan, since `mirror_dirty_init` ignores the policy for errors. It has not been reported to QEMU.
+**Unreadable tables.** A mirror also ends by itself if the source cannot read its own layer's tables in the job's first scan, since `mirror_dirty_init` ignores the policy for errors. A bare QEMU with one unreadable table and a stream of writes did end then. That is the very disk that an operator wants to move a guest from.
+So a mirror in the mode `background`, to nowhere, now makes that scan first. No write of the guest's goes through it, so its failure only fails the move. It leaves the tables in QEMU's cache: on a throttled disk the first scan took 9.6 s, and the second 17 ms. `TestQEMUOutlivesAMirrorOfADiskWithAnUnreadableTable` ends QEMU without it.
+To stop the guest for the scan would lengthen every move's pauses. To change the mode after the scan needs QEMU 8.2. `qemu-img map` would not fill QEMU's cache.
+
+**What is left.** QEMU caches 32 MiB of tables, which is enough for 256 GiB of a disk. Past that, a table that becomes unreadable between the two scans can still end QEMU. The guest then loses what a power cut would take, and shows as crashed. None of this has been reported to QEMU.
 The abort was not repeated in a whole cluster. With the old commands and a disk of 1000 GiB, a writing guest outlived 13 moves whose source's agent was killed, five of them with each write delayed by 300 ms. Its writes may not have overlapped.

@@ -132,10 +132,13 @@ func ask(link *transfer.Link, message, answer any) error {
 
 // mirrorDisk returns once the target has all of the disk. From then on each of the guest's writes waits for the target, so it stays so.
 func (l *leaving) mirrorDisk(ctx context.Context) error {
+	if err := asker(l.talk).readTables(ctx); err != nil {
+		return err
+	}
 	err := l.talk(ctx, func(q *qmp) error {
 		q.giveLane("disk", l.link, transfer.DiskLane)
 		q.do("blockdev-add", object{"driver": "nbd", "node-name": targetNode, "server": object{"type": "fd", "str": "disk"}, "export": diskNode, "discard": "unmap"})
-		q.startMirror()
+		q.startMirror(writeBlocking)
 		return nil
 	})
 	if err != nil {
