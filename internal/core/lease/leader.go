@@ -269,12 +269,14 @@ func (l *Leader) vouchedAt(seat rollout.Seat, panel id.Version, v *rollout.View)
 // mayResume reports whether every lease from before a restore or an upgrade has run out.
 // A host can hold one until it has joined again, and so can any that it vouched for.
 func (l *Leader) mayResume(now time.Time) bool {
+	listed := true
 	for h := range l.ledger.Hosts() {
 		if l.ledger.HoldsFor(h) {
 			l.rejoined = time.Time{}
 			return false
 		}
+		listed = listed && !l.ledger.AwaitsAddresses(h)
 	}
 	l.rejoined = cmp.Or(l.rejoined, now)
-	return now.Sub(l.rejoined) >= timing.Outlast(timing.Lease)
+	return listed && now.Sub(l.rejoined) >= timing.Outlast(timing.Lease)
 }

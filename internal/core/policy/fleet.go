@@ -24,6 +24,8 @@ type Network struct {
 	KnownNAT Addr `cbor:"8,keyasint,omitempty"`
 	// MTU is that of the network between hosts. Zero stands for DefaultMTU.
 	MTU uint16 `cbor:"4,keyasint,omitempty"`
+	// MovedAt is a version since which no host has changed its tunnel's or its NAT address.
+	MovedAt id.Version `cbor:"1163,keyasint,omitempty"`
 }
 
 // The MTUs that the network between hosts may have, and what the tunnel's headers take of that.

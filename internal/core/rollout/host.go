@@ -48,6 +48,8 @@ type Host struct {
 	ShutDownAt policy.Endpoint `cbor:"141,keyasint,omitzero"`
 	// Awaited says that the host has not joined since a restore or an upgrade, or not from its seat: see leaveFormer.
 	Awaited bool `cbor:"10,keyasint,omitempty"`
+	// Unlisted says that the host has not listed all its further addresses since a restore.
+	Unlisted bool `cbor:"1164,keyasint,omitempty"`
 	// RoutedAt is the join that gave it Tunnel. Its VMs' peers drop their packets until they have that version.
 	RoutedAt id.Version `cbor:"60,keyasint,omitempty"`
 	// Misplaced is the address in a pool from which the host last tried to join, unless it has joined since.

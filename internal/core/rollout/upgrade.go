@@ -32,6 +32,7 @@ func (l *Ledger) ReloadAt() id.Version { return l.reloadAt }
 // no old panel has a majority left, and then for one lease. It need not wait for any other host.
 func (l *Ledger) holdForUpgrade() {
 	l.onlyUpgrading = !l.Restoring()
+	l.network.MovedAt = l.version // Earlier releases did not note it.
 	l.notePanelsAsFormer()
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, host := range slices.Sorted(maps.Keys(l.hosts)) {

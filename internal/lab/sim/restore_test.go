@@ -8,7 +8,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -136,6 +138,42 @@ func TestAHostThatKeptItsAddressesServesThroughARestore(t *testing.T) {
 	restoreStory(t, func(w *world, _, _ *host) {
 		w.changeNow(w.tenants[1], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[1].id)[0].ID}})
 	}, func(w *world, first, _ *host) { w.expectServing(first, w.tenants[0], true) })
+}
+
+// The second host's shield admits the address, and the backup does not have it.
+func TestNoHostServesWithoutTheBarOfAnAddressThatWasGainedAfterTheBackup(t *testing.T) {
+	gained := policy.Addr(198<<24 | 51<<16 | 100<<8 | 7)
+	restoreStory(t, func(w *world, first, second *host) {
+		second.agent.handle(func(now time.Time) { second.agent.core.SetAddresses(now, []policy.Addr{gained}) })
+		w.await(timing.Lease, "the address to be barred", func() bool { return first.outside.Closes(gained) })
+	}, func(w *world, first, second *host) {
+		withholds(w, first, second)
+		// The second falls silent between its join and its report.
+		w.every(func() time.Duration { return 50 * time.Microsecond }, func() bool {
+			if w.truth.Ledger().Host(second.id).Live() == nil {
+				return true
+			}
+			heal := w.net.sever([]*node{second.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
+			w.lasting(2*timing.Lease, heal)
+			return false
+		})
+		w.every(func() time.Duration { return 10 * time.Millisecond }, func() bool {
+			if first.serves(w.tenants[0]) && !first.outside.Closes(gained) {
+				w.fail(Progress, "%s lets its VMs reach the address", first.name)
+			}
+			return true
+		})
+	})
+}
+
+func TestNoHostServesInTheHoldIfAnotherHasMovedSinceTheBackup(t *testing.T) {
+	restoreStory(t, func(w *world, _, second *host) {
+		h := w.truth.Ledger().Host(second.id)
+		w.administer(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
+			Host: h.ID, Token: h.Token, After: h.Latest, Lease: timing.Lease, Tunnel: h.Tunnel, NAT: h.Tunnel.Addr + 1<<8, Witness: h.Live().Witness,
+		}}})
+		w.pass(2 * timing.Lease)
+	}, withholds)
 }
 
 // The story ends by checking that the host serves its tenant once the restore is enforced.

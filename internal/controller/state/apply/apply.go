@@ -283,6 +283,7 @@ func (w *write) restore(r *Restore) *model.Error {
 	for _, h := range w.HostNames.Values() {
 		w.followLease(w.EditHost(h))
 		w.restoreVMs(w.EditHost(h))
+		w.StoredLedger.SetUnlisted(h, true)
 	}
 	const what = "restore from a backup, which undid every change made since it was taken"
 	for _, t := range w.TenantNames.Values() {

@@ -15,6 +15,9 @@ func (w *write) noteAddresses(h *store.HostEntry, n *model.HostNote) {
 	if n.Exposed != nil {
 		exposed, sheltered, unreported := h.AddressesAfter(n)
 		changes, h.Unreported = w.setExposed(h, exposed, sheltered), unreported
+		if !unreported {
+			w.StoredLedger.SetUnlisted(h.ID, false)
+		}
 	}
 	was := h.Resolvers
 	h.Resolvers = n.Resolvers
@@ -47,7 +50,7 @@ func (w *write) followRoute(host id.Host, was []policy.Addr) {
 	}
 	h := w.EditHost(host)
 	left := slices.DeleteFunc(was, func(a policy.Addr) bool { return slices.Contains(now, a) || slices.Contains(h.Exposed, a) })
-	w.StoredLedger.AwaitNetwork()
+	w.StoredLedger.NoteMove()
 	w.touch(id.Fleet)
 	if changes := w.setExposed(h, h.Exposed, model.SortedSet(slices.Concat(h.Sheltered, left))); changes != nil {
 		w.record(id.Fleet, strings.Join(changes, ", and "), id.Fleet)

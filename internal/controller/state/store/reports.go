@@ -44,7 +44,7 @@ func (s *View) ReportChanges(r model.VMReport) bool {
 func (s *View) NoteChanges(n *model.HostNote) bool {
 	h := s.StoredHosts.Get(n.Host)
 	return h != nil && !s.IsOvertaken(h.ID, n.Sent, h.Heard) &&
-		(h.ReaddressedBy(n) || !slices.Equal(h.Faults, n.KeptFaults()) || h.Release != model.Shorten(n.Release, model.MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.NoteChangesStore(h, n))
+		(h.ReaddressedBy(n) || s.listsAnew(h, n) || !slices.Equal(h.Faults, n.KeptFaults()) || h.Release != model.Shorten(n.Release, model.MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.NoteChangesStore(h, n))
 }
 
 // troubles indexes what hosts have reported to be wrong with VMs.
@@ -86,4 +86,13 @@ func (s *View) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versio
 		specs = append(specs, spec)
 	}
 	return specs, h.Reassigned
+}
+
+// listsAnew reports whether a note is the first since a restore to complete the host's addresses, even if the backup has the same.
+func (s *View) listsAnew(h *HostEntry, n *model.HostNote) bool {
+	if n.Exposed == nil || !s.Ledger().Host(h.ID).Unlisted {
+		return false
+	}
+	_, _, unreported := h.AddressesAfter(n)
+	return !unreported
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/names"
@@ -99,6 +100,8 @@ type memo struct {
 	DetachedAt   id.Version `cbor:"580,keyasint,omitempty"`
 	FloatingAt   id.Version `cbor:"582,keyasint,omitempty"`
 	KeptFloating bool       `cbor:"581,keyasint,omitempty"`
+	// Bars stands for the machines' addresses that the filter keeps VMs from.
+	Bars fingerprint.Sum `cbor:"1162,keyasint,omitempty"`
 	// Tenants is how many the filter should hold.
 	Tenants int       `cbor:"62,keyasint,omitempty"`
 	Roster  rosterLog `cbor:"193,keyasint,omitzero"`

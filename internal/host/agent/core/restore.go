@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -10,6 +11,15 @@ import (
 // After a restore, hosts that have yet to rejoin go on serving what came after the backup, where one of its
 // addresses may be another VM's. So until their leases are over, a host that has rejoined serves its VMs
 // only if it knows that none of their addresses can have been passed on.
+
+// withholds is for a host that enters an epoch. A machine that has gained an address since the backup takes VMs' calls there too, until the hold ends.
+func (c *Core) withholds(now time.Time, pulled *Pulled) bool {
+	return !c.keptAddresses(now, pulled) || c.memo.Bars != barsOf(pulled.Update.Profile)
+}
+
+func barsOf(p *wire.Profile) fingerprint.Sum {
+	return fingerprint.Of(p.Network.Outside.Reported).Then(fingerprint.Sum(p.Network.MovedAt))
+}
 
 // keptAddresses reports whether the host, as it enters an epoch, knows that. An address leaves a host only once that
 // has heard so or lost its lease, and the old controllers were off before the restore.
@@ -31,7 +41,7 @@ func (c *Core) wasLeased(now time.Time, ago time.Duration) bool {
 
 // followRestore takes a profile of the memo's epoch.
 func (m *memo) followRestore(p *wire.Profile) {
-	if p.Restoring == nil {
+	if m.Bars = barsOf(p); p.Restoring == nil {
 		m.UnboundAt, m.DetachedAt, m.FloatingAt, m.Withholds, m.KeptFloating = p.UnboundAt, p.DetachedAt, p.FloatingAt, false, false
 		return
 	}

@@ -243,7 +243,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	profile, m := u.Profile, c.memo
 	if m.Epoch != p.Epoch {
 		c.recorded = recordedAddresses{}
-		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, Secrets: m.Secrets, UnboundAt: m.UnboundAt, Withholds: !c.keptAddresses(now, pulled), KeptFloating: c.keptFloating(now, pulled)}
+		m = memo{Epoch: p.Epoch, Vouched: m.Vouched, Secrets: m.Secrets, UnboundAt: m.UnboundAt, Withholds: c.withholds(now, pulled), KeptFloating: c.keptFloating(now, pulled)}
 	}
 	m.followRestore(profile)
 	m.Secrets = m.secretsFor(profile)

@@ -1,0 +1,11 @@
+about: A restore's hold ends before every host has listed its addresses.
+tests:
+  - package: internal/lab/sim
+    run: TestNoHostServesWithoutTheBarOfAnAddressThatWasGainedAfterTheBackup
+    says: reach the address
+edits:
+  - file: internal/controller/state/apply/apply.go
+    old: |
+      w.StoredLedger.SetUnlisted(h, true)
+    new: |
+      w.StoredLedger.SetUnlisted(h, false)
