@@ -143,14 +143,15 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The backlog after an outage](measurements/outage-backlog.md)
 - [The manual on a real system](measurements/real-systems.md)
 - [The last record of release 0.5.0](measurements/record-0.5.md)
+- [The record's unexplained complaints](measurements/record-0.6.md)
 - [The runs behind the figures of 0.4.0](measurements/release-0.4.0.md)
 - [The runs behind the figures of 0.5.0](measurements/release-0.5.0.md)
 - [What a request costs](measurements/request-cost.md)
 - [Reviews of changed tests](measurements/reviews.md)
 - [Five times Kestrel, and faults on real machines](measurements/scale.md)
-- [Where a region's time goes](measurements/where-time-goes.md)
 - [A region, and 20,000 hosts, on separate machines](measurements/separate-machines.md) (partly superseded)
 - [Hosts that are short of CPU](measurements/starved-hosts.md)
+- [Where a region's time goes](measurements/where-time-goes.md)
 - [What a write costs](measurements/write-path.md) (partly superseded)
 
 ## Bugs: api

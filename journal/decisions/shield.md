@@ -39,4 +39,19 @@ The shield now trusts no network. An address opens to low TTLs only once the sta
 
 **A damaged list** used to leave a machine with no table after a flush or a boot, and the next agent then admitted every address that it found. Now it admits none, which locks nobody out.
 
+**Can the assumption go?** Not while nobody may be locked out. Take a machine that is cut off and has only a new address. A device that translates sources and resets TTLs gives a VM's first packet and the operator's the same headers, so the machine must admit both or neither.
+Palisade cannot check for such a device beforehand either, since the path to an address exists only once the machine has it. Dropping the known NAT addresses as well would narrow the gap, but would shut out an operator who comes by way of another host, and the machine's own peers. So it stays an assumption. An operator who has such a device can close the machines' networks, which rests on no TTL.
+
+## Three more ways in
+
+| way | fix |
+| --- | --- |
+| **A stale list.** A machine that could not write `reachable.json` gave an address up all the same, and admitted it at once if it came back. So did a shield that could not read the file. | An address leaves the file as soon as the machine has lost it, a minute before the cluster is told. While that write fails, the machine reports the address as its own. A shield that cannot read keeps only what the machine still has. |
+| **A forwarded query.** The agent sent VMs' DNS queries with its own TTL, so they reached a machine that had just gained the resolver's address. | They leave with the cap, and the shield no longer excepts loopback. |
+| **A restore.** The backup lacks an address that was gained since, whose shield admits it. A host that rejoined first let its VMs through, and so did all hosts if the hold ended between the owner's join and its report. The same went for a new tunnel or NAT address. | A host compares the backup's bars with those that it enforced. If they differ it serves nothing in the hold, as it does when a VM has left it. The hold now waits for each host's list of addresses. |
+
+For the restore, the owner could shut the address when it hears of the new epoch, but it may not hear, and the operator needs it just then. The other hosts could keep their old bars, which needs a union of two bounded lists, leaves `explain` wrong, and misses moved tunnels. Neither was built.
+
+A host that is declared off in the hold lists nothing, and when it boots its shield admits what it had. It cannot tell that boot from one in an outage. To shut gained addresses at every boot would close this, but a host whose routes come from a peer with a low TTL could then never rejoin. So the closure is one of the revocations that the operator repeats after a restore, and the manual says so.
+
 The rules add two hooks to every host, and the cap adds three calls to each packet for the outside. Their cost has not been measured.

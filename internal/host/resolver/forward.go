@@ -1,13 +1,16 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/miekg/dns"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -103,13 +106,22 @@ func (s *Server) askUpstream(ctx context.Context, q query, resolver netip.AddrPo
 	return answer, err
 }
 
+// asAVM sends with the TTL by which a machine that has gained the resolver's address knows a VM's packet.
+var asAVM = net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
+	var refused error
+	err := c.Control(func(fd uintptr) {
+		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_TTL, policy.MaxOutsideTTL)
+	})
+	return cmp.Or(err, refused)
+}}
+
 // exchange uses the protocol that the VM did, a socket of its own, and an id that the VM cannot know.
 func (q query) exchange(ctx context.Context, resolver netip.AddrPort) ([]byte, error) {
 	network := "udp4"
 	if q.proto == policy.TCP {
 		network = "tcp4"
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, network, resolver.String())
+	socket, err := asAVM.DialContext(ctx, network, resolver.String())
 	if err != nil {
 		return nil, err
 	}

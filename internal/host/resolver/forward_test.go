@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/miekg/dns"
+	"golang.org/x/net/ipv4"
 
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -44,6 +45,27 @@ func TestAFailedQueryDemotesNoResolver(t *testing.T) {
 	for _, name := range []string{"mirror.site.example", "mirror.corp.internal"} {
 		h.gives(t, app, name, theirs)
 		h.gives(t, neighbour, name, theirs)
+	}
+}
+
+func TestAQueryLeavesWithATTLThatAShieldKnowsForAVMs(t *testing.T) {
+	udp := must(net.ListenPacket("udp4", "127.0.0.1:0"))
+	defer udp.Close()
+	site, ttl := ipv4.NewPacketConn(udp), make(chan int, 1)
+	if err := site.SetControlMessage(ipv4.FlagTTL, true); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		defer close(ttl)
+		b := make([]byte, largestDatagram)
+		if n, about, from, err := site.ReadFrom(b); err == nil {
+			ttl <- about.TTL
+			_, _ = udp.WriteTo(saying(dns.RcodeSuccess)(b[:n]), from) // The test fails without it.
+		}
+	}()
+	start(t, "", udp.LocalAddr().(*net.UDPAddr).AddrPort()).gives(t, app, "mirror.site.example", theirs)
+	if udp.Close(); <-ttl != policy.MaxOutsideTTL {
+		t.Error("a machine that has gained the resolver's address would take it")
 	}
 }
 

@@ -82,7 +82,7 @@ func (r ruleset) rules() map[*nftables.Chain][]nft.Rule {
 	return map[*nftables.Chain][]nft.Rule{
 		arriving: append(accept(
 			nft.InIP(nft.TTLAt, 1).Exceeds(policy.MaxOutsideTTL),
-			from(device.GateName), dst.In(r.open), from("lo"), notOwn(expr.Fib{FlagDADDR: true}), src.In(r.management), laterFragment, icmp(unreachable), icmp(timeExceeded),
+			from(device.GateName), dst.In(r.open), notOwn(expr.Fib{FlagDADDR: true}), src.In(r.management), laterFragment, icmp(unreachable), icmp(timeExceeded),
 			nft.Steps(icmp(echoReply), callKey(nft.SrcAt, nft.DstAt, echoIDAt, echoIDAt), wasCalled),
 			nft.Steps(callKey(nft.SrcAt, nft.DstAt, srcPortAt, dstPortAt), wasCalled),
 		), nft.Steps(nft.Rule{&expr.Counter{}}, nft.Discard)),

@@ -1,6 +1,7 @@
 package shield
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -154,6 +155,18 @@ func TestACallerWhoseTTLNoVMCanHaveIsNeverLockedOut(t *testing.T) {
 	s := newSite(t)
 	s.sendWithTTL(policy.MaxOutsideTTL + 1)
 	s.expect("with no daemon", stranger, s.gain("198.51.100.7", ""), true)
+}
+
+// The agent forwards its VMs' queries with their TTL.
+func TestAMachinesOwnCallsAreJudgedByTheirTTLToo(t *testing.T) {
+	s := newSite(t)
+	gained := s.gain("198.51.100.7", "")
+	if !s.calls(s.machine, enrolled, s.machine, gained) {
+		t.Error("the machine cannot call itself")
+	}
+	if s.try(s.machine, fmt.Sprint("ping -c 1 -W 1 -t ", policy.MaxOutsideTTL, " ", gained)) == nil {
+		t.Error("what it sends for a VM gets in")
+	}
 }
 
 func TestADamagedListOpensNothing(t *testing.T) {
