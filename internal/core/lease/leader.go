@@ -278,5 +278,8 @@ func (l *Leader) mayResume(now time.Time) bool {
 		listed = listed && !l.ledger.AwaitsAddresses(h)
 	}
 	l.rejoined = cmp.Or(l.rejoined, now)
-	return listed && now.Sub(l.rejoined) >= timing.Outlast(timing.Lease)
+	if !listed {
+		return false
+	}
+	return now.Sub(l.rejoined) >= timing.Outlast(timing.Lease)
 }
