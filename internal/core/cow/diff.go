@@ -34,7 +34,7 @@ func (n *node[K, V]) written(earlier *node[K, V], visit func(K, V) bool) {
 
 // Written is that of Map, but gives the keys of both copies if there has been any write.
 func (s *Sorted[K, V]) Written(earlier *Sorted[K, V]) []K {
-	if s.owner == earlier.owner {
+	if s.tree.owner == earlier.tree.owner {
 		return nil
 	}
 	return append(s.Keys(), earlier.Keys()...)

@@ -3,79 +3,29 @@ package cow
 import (
 	"cmp"
 	"iter"
-	"slices"
-
-	"github.com/tidwall/btree"
+	"sort"
 )
 
-// degree is small, since each generation copies the nodes that it touches.
-const degree = 8
-
-// mostListed entries are kept in a plain list. That is one object for the collector to mark and for a write to copy, and a tree is at least three.
-const mostListed = 64
-
 // Sorted is a map in the order of its keys. Once it is large, a write costs about three times as much as a Map's.
-type Sorted[K cmp.Ordered, V any] struct {
-	owner Generation
-	// The entries are in list until they outgrow it, and from then on in tree.
-	list []entry[K, V]
-	tree *btree.Map[K, V] // by pointer, since the records that hold several are copied often
-}
+type Sorted[K cmp.Ordered, V any] struct{ tree run[entry[K, V]] }
 
-// own makes the entries a generation's own, with room in the list for so many more.
-func (s *Sorted[K, V]) own(g Generation, more int) {
-	g.mustWrite()
-	switch {
-	case s.tree == nil && (s.owner != g || len(s.list)+more > cap(s.list)):
-		s.list = append(slices.Grow([]entry[K, V](nil), len(s.list)+more), s.list...)
-	case s.tree != nil && s.owner != g:
-		s.tree = new(*s.tree).Copy() // Copy writes to its receiver, which readers share
-	}
-	s.owner = g
-}
-
-// search returns where in the list a key is, or belongs.
-func (s *Sorted[K, V]) search(key K) (int, bool) {
-	return slices.BinarySearchFunc(s.list, key, func(e entry[K, V], key K) int { return cmp.Compare(e.key, key) })
+func findEntry[K cmp.Ordered, V any](entries []entry[K, V], e entry[K, V]) (int, bool) {
+	i := sort.Search(len(entries), func(i int) bool { return entries[i].key >= e.key })
+	return i, i < len(entries) && entries[i].key == e.key
 }
 
 // Set adds a key, or replaces its value.
 func (s *Sorted[K, V]) Set(g Generation, key K, value V) {
-	s.own(g, 1)
-	if len(s.list) == mostListed {
-		s.tree = btree.NewMap[K, V](degree)
-		for _, e := range s.list {
-			s.tree.Load(e.key, e.value)
-		}
-		s.list = nil
-	}
-	switch i, found := s.search(key); {
-	case s.tree != nil:
-		s.tree.Set(key, value)
-	case found:
-		s.list[i].value = value
-	default:
-		s.list = slices.Insert(s.list, i, entry[K, V]{key: key, value: value})
-	}
+	s.tree.put(g, entry[K, V]{key: key, value: value}, findEntry[K, V])
 }
 
 // Delete ignores a missing key.
 func (s *Sorted[K, V]) Delete(g Generation, key K) {
-	s.own(g, 0)
-	if s.tree != nil {
-		s.tree.Delete(key)
-	} else if i, found := s.search(key); found {
-		s.list = slices.Delete(s.list, i, i+1)
-	}
+	s.tree.remove(g, entry[K, V]{key: key}, findEntry[K, V])
 }
 
 // Len is the number of keys.
-func (s *Sorted[K, V]) Len() int {
-	if s.tree != nil {
-		return s.tree.Len()
-	}
-	return len(s.list)
-}
+func (s *Sorted[K, V]) Len() int { return s.tree.size() }
 
 // Get returns the zero value for a missing key.
 func (s *Sorted[K, V]) Get(key K) V {
@@ -84,14 +34,9 @@ func (s *Sorted[K, V]) Get(key K) V {
 }
 
 // Lookup is Get, and also reports whether the key is there.
-func (s *Sorted[K, V]) Lookup(key K) (value V, found bool) {
-	if s.tree != nil {
-		return s.tree.Get(key)
-	}
-	if i, found := s.search(key); found {
-		return s.list[i].value, true
-	}
-	return value, false
+func (s *Sorted[K, V]) Lookup(key K) (V, bool) {
+	e, found := s.tree.get(entry[K, V]{key: key}, findEntry[K, V])
+	return e.value, found
 }
 
 // Keys returns a new list of the keys.
@@ -115,86 +60,50 @@ func (s *Sorted[K, V]) Values() []V {
 // All yields the entries. The loop must not write to the map.
 func (s *Sorted[K, V]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
-		if s.tree != nil {
-			s.tree.Scan(yield)
-		} else {
-			yieldEach(s.list, yield)
-		}
+		s.tree.walk(entry[K, V]{}, nil, func(e entry[K, V]) bool { return yield(e.key, e.value) })
 	}
 }
 
 // From is All, from the first key that is not below the given one.
 func (s *Sorted[K, V]) From(key K) iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
-		if s.tree != nil {
-			s.tree.Ascend(key, yield)
-		} else {
-			first, _ := s.search(key)
-			yieldEach(s.list[first:], yield)
-		}
+		s.tree.walk(entry[K, V]{key: key}, findEntry[K, V], func(e entry[K, V]) bool { return yield(e.key, e.value) })
 	}
 }
+
+type ordered[T any] interface{ Before(T) bool }
 
 // Set holds items in an order of their own. Two items of which neither comes before the other are the same.
-type Set[T interface{ Before(T) bool }] struct {
-	owner Generation
-	tree  *btree.BTreeG[T]
-}
+type Set[T ordered[T]] struct{ tree run[T] }
 
-func (s *Set[T]) own(g Generation) {
-	g.mustWrite()
-	switch s.owner {
-	case g:
-	case 0:
-		s.owner, s.tree = g, btree.NewBTreeGOptions(T.Before, btree.Options{Degree: degree, NoLocks: true})
-	default:
-		s.owner, s.tree = g, new(*s.tree).Copy() // Copy writes to its receiver, which readers share
-	}
+func findItem[T ordered[T]](items []T, item T) (int, bool) {
+	i := sort.Search(len(items), func(i int) bool { return !items[i].Before(item) })
+	return i, i < len(items) && !item.Before(items[i])
 }
 
 // Add adds an item, or replaces the same one.
-func (s *Set[T]) Add(g Generation, item T) {
-	s.own(g)
-	s.tree.Set(item)
-}
+func (s *Set[T]) Add(g Generation, item T) { s.tree.put(g, item, findItem[T]) }
 
 // Delete reports whether the item was there.
-func (s *Set[T]) Delete(g Generation, item T) bool {
-	s.own(g)
-	_, found := s.tree.Delete(item)
-	return found
-}
+func (s *Set[T]) Delete(g Generation, item T) bool { return s.tree.remove(g, item, findItem[T]) }
 
 // Len is the number of items.
-func (s *Set[T]) Len() int {
-	if s.tree == nil {
-		return 0
-	}
-	return s.tree.Len()
-}
+func (s *Set[T]) Len() int { return s.tree.size() }
 
 // Min returns the first item, if there is any.
 func (s *Set[T]) Min() (first T, found bool) {
-	if s.tree == nil {
+	if len(s.tree.items) == 0 {
 		return first, false
 	}
-	return s.tree.Min()
+	return s.tree.items[0], true
 }
 
 // All yields the items. The loop must not write to the set.
 func (s *Set[T]) All() iter.Seq[T] {
-	return func(yield func(T) bool) {
-		if s.tree != nil {
-			s.tree.Scan(yield)
-		}
-	}
+	return func(yield func(T) bool) { s.tree.walk(*new(T), nil, yield) }
 }
 
 // From is All, from the first item that is not before the given one.
 func (s *Set[T]) From(item T) iter.Seq[T] {
-	return func(yield func(T) bool) {
-		if s.tree != nil {
-			s.tree.Ascend(item, yield)
-		}
-	}
+	return func(yield func(T) bool) { s.tree.walk(item, findItem[T], yield) }
 }
