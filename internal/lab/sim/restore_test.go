@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -164,6 +165,26 @@ func TestNoHostServesWithoutTheBarOfAnAddressThatWasGainedAfterTheBackup(t *test
 			return true
 		})
 	})
+}
+
+// The second host's shield admits the address from its next boot, which may come long before it lists that.
+func TestKnownAnAddressThatAHostGainedIsOpenOnceARestoreHasDeclaredItOff(t *testing.T) {
+	gained := policy.Addr(198<<24 | 51<<16 | 100<<8 | 7)
+	var open bool
+	restoreStory(t, func(w *world, first, second *host) {
+		second.agent.handle(func(now time.Time) { second.agent.core.SetAddresses(now, []policy.Addr{gained}) })
+		w.await(timing.Lease, "the address to be barred", func() bool { return first.outside.Closes(gained) })
+	}, func(w *world, first, second *host) {
+		heal := w.net.sever([]*node{second.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
+		w.pass(2 * timing.Lease)
+		w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: second.id}})
+		w.lasting(5*timing.Lease, heal)
+		w.every(func() time.Duration { return 10 * time.Millisecond }, func() bool {
+			open = open || first.serves(w.tenants[0]) && !first.outside.Closes(gained)
+			return true
+		})
+	})
+	known.Issue(t, open)
 }
 
 func TestNoHostServesInTheHoldIfAnotherHasMovedSinceTheBackup(t *testing.T) {
