@@ -6,7 +6,7 @@ That run was not kept, so its own packets cannot be judged again. New runs showe
 ## Method
 
 Commit 640fa895 ran under the plan `overlap` with seeds 2 to 9, and with 11 to 13 under four more moves of floating addresses a second for each tenant. The load's lists of blocks asked for `cover_own_vms`. The 32 cores had a load of 50 to 200 from other work.
-The 11 runs had 395 faults, 117,710 writes and 10.9 million packets. Each kept record was judged by the old model, and then by a mended one.
+The 11 runs had 395 faults, 117,710 writes and 10.9 million packets. Each kept record was judged by the old model, and then by [a mended one](record-0.6.patch).
 
 | complaint | old model | mended |
 | --- | --- | --- |
