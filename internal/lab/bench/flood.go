@@ -158,11 +158,11 @@ func floodOf(spec *workload.Spec, start record.Time, all []request) *FloodReport
 	between := func(first, last record.Time) Times {
 		var took []time.Duration
 		for _, q := range calm {
-			if q.due < first || q.due >= last {
-				continue
-			} else if q.served {
+			switch {
+			case q.due < first || q.due >= last:
+			case q.served:
 				took = append(took, q.answered.Sub(q.due))
-			} else {
+			default:
 				took = append(took, never)
 			}
 		}
