@@ -117,16 +117,24 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 	}
 	// Most tenants are one change, in which a group goes by its name.
 	groups, edits := allGroups(tenant), firstEdits(r.world, tenant)
-	for len(groups)+len(edits) > 0 {
+	size, atOnce := workload.MaxEdits, 1
+	if r.loadsCold() {
+		size, atOnce = coldEdits, workload.MaxEdits/coldEdits
+	}
+	for len(groups) > 0 {
 		someGroups := groups[:min(len(groups), workload.MaxEdits)]
-		someEdits := edits[:min(len(edits), workload.MaxEdits-len(someGroups))]
+		someEdits := edits[:min(len(edits), max(0, size-len(someGroups)))]
 		if err := r.loadChange(ctx, api, someGroups, someEdits); err != nil {
 			return err
 		}
 		groups, edits = groups[len(someGroups):], edits[len(someEdits):]
 	}
-	return nil
+	rest := slices.Collect(slices.Chunk(edits, size))
+	return forEach(ctx, len(rest), atOnce, func(ctx context.Context, i int) error { return r.loadChange(ctx, api, nil, rest[i]) })
 }
+
+// coldEdits is the size of a cold load's changes. Each stays an open operation until its hosts start, and costs every report of one of its VMs by its size.
+const coldEdits = 125
 
 func (r *run) nameTenant(t workload.TenantIx, a TenantAccess) {
 	c := r.clientOf(t)

@@ -212,7 +212,7 @@ func (w *Worker) Impose(all fault.Conditions, _ *None) error {
 }
 
 // joinsAtOnce is how many of a worker's hosts may be starting. Thousands would starve each other, and lose their first leases.
-const joinsAtOnce = 100
+const joinsAtOnce = 25
 
 // JoinInTurn stands in for the first Impose. It returns once every host has had a lease.
 func (w *Worker) JoinInTurn(all fault.Conditions, _ *None) error {
