@@ -301,8 +301,8 @@ func TestAGroupsPastReadsNoChangeOfItsMembers(t *testing.T) {
 	s.Flush()
 	flip(s.open.file.Name(), frameHead) // to read the first would fail
 	st := state.New()
-	st.Ledger().Next()
-	st.Ledger().Next()
+	st.Apply(&state.Command{})
+	st.Apply(&state.Command{})
 	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st.View) }}
 	if name, _, _ := past.Group(t.Context(), 1, 5); name != "web" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)

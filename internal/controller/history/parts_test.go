@@ -70,8 +70,8 @@ func TestAGroupsPastReadsNoOtherGroupOfALargeChange(t *testing.T) {
 	var scratch []byte
 	flip(s.open.file.Name(), int64(s.open.lookUp(rulesOf(1, 3).hash(&scratch))[1])+20) // to read that group's part would fail
 	st := state.New()
-	st.Ledger().Next()
-	st.Ledger().Next()
+	st.Apply(&state.Command{})
+	st.Apply(&state.Command{})
 	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st.View) }}
 	if name, _, _ := past.Group(t.Context(), 1, 7); name != "g6" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)

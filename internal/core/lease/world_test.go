@@ -17,7 +17,7 @@ import (
 
 // world is a leader and hosts that acknowledge everything and renew at once, unless they are silent.
 type world struct {
-	*rollout.Ledger
+	rollout.Writer
 	t          *testing.T
 	now        time.Time
 	tracker    *rollout.Tracker
@@ -32,7 +32,7 @@ type world struct {
 
 // newWorld has hosts 1 to n, two to a rack, joined and with a settled panel.
 func newWorld(t *testing.T, n id.Host) *world {
-	w := &world{Ledger: rollout.NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
+	w := &world{Writer: rollout.NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
 	w.vouched, w.dependants = map[id.Host]vouch{}, map[id.Host][]id.Host{}
 	w.Begin(1, [32]byte{}, revision.Current)
 	w.lead()
@@ -154,6 +154,6 @@ func (w *world) failOver() {
 	if !bytes.Equal(l.Snapshot()(), saved) {
 		w.t.Fatal("a loaded ledger saves differently")
 	}
-	w.Ledger = l
+	w.Writer = l
 	w.lead()
 }

@@ -100,7 +100,7 @@ type Mark struct {
 }
 
 // Apply runs a command at the present version.
-func (l *Ledger) Apply(c *Command) Outcome {
+func (l Writer) Apply(c *Command) Outcome {
 	var out Outcome
 	if c.Start != 0 {
 		l.start(c.Start)

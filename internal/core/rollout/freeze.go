@@ -53,7 +53,7 @@ func (w *frozenWindow) table() *policy.Table {
 
 // Freeze returns a copy of the ledger that never changes, at a cost that depends only on what has changed since the last.
 // The copy has no events.
-func (l *Ledger) Freeze() *Ledger {
+func (l Writer) Freeze() *Ledger {
 	g, p := cow.Next(), &l.published
 	for host := range l.unpublished.hosts {
 		if h := l.hosts[host]; h != nil {
@@ -69,7 +69,7 @@ func (l *Ledger) Freeze() *Ledger {
 	clear(l.unpublished.windows)
 	l.unpublished = unpublished{windows: l.unpublished.windows[:0]}
 
-	frozen := *l
+	frozen := *l.ledger
 	frozen.frozen, frozen.working = true, nil
 	return &frozen
 }

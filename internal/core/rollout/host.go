@@ -171,7 +171,7 @@ func (l *Ledger) Live(h id.Host) bool {
 }
 
 // AddHost enrols a host, or enrols it again.
-func (l *Ledger) AddHost(h id.Host, rack string) {
+func (l Writer) AddHost(h id.Host, rack string) {
 	if l.hosts[h] == nil {
 		l.insert(&Host{ID: h})
 	}
@@ -181,7 +181,7 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 
 // Expect notes where a host means to join from, so that no VM reaches that address once this version of id.Fleet is enforced.
 // A host that has joined before keeps its route until it joins again, since its former machine may still be there.
-func (l *Ledger) Expect(host id.Host, tunnel policy.Endpoint) {
+func (l Writer) Expect(host id.Host, tunnel policy.Endpoint) {
 	h := l.hosts[host]
 	if h.Latest == 0 {
 		h.Tunnel = tunnel
@@ -223,7 +223,7 @@ var (
 )
 
 // RemoveHost forgets a host that holds no tenant, and so can pass no packet.
-func (l *Ledger) RemoveHost(host id.Host) error {
+func (l Writer) RemoveHost(host id.Host) error {
 	h := l.hosts[host]
 	switch {
 	case h == nil:
@@ -246,7 +246,7 @@ func (l *Ledger) RemoveHost(host id.Host) error {
 
 // DeclareOff takes the operator's word that a host is powered off:
 // its leases are lost at once, and as a witness it vouches for no one.
-func (l *Ledger) DeclareOff(host id.Host) {
+func (l Writer) DeclareOff(host id.Host) {
 	h := l.hosts[host]
 	if h == nil {
 		return
@@ -261,7 +261,7 @@ func (l *Ledger) DeclareOff(host id.Host) {
 }
 
 // Shut fences a host that the operator has shut out, so that the witnesses stop vouching for it too.
-func (l *Ledger) Shut(host id.Host) {
+func (l Writer) Shut(host id.Host) {
 	if h := l.hosts[host]; h != nil {
 		// As in DeclareOff, a join that is on its way must fail.
 		h.Latest = id.Session(l.version)

@@ -68,32 +68,41 @@ type working struct {
 	drafted     Local // split works here, and returns a copy of just the size that it needs
 }
 
+// Writer is the right to change a ledger. A Ledger itself exports only what reads.
+type Writer struct{ *ledger }
+
+// ledger names the Writer's field, so that no other package can make a Writer of a Ledger.
+type ledger = Ledger
+
+// Ledger returns the ledger for reading. It shows each later change.
+func (l Writer) Ledger() *Ledger { return l.ledger }
+
 // NewLedger returns the ledger of a cluster that has applied no command.
-func NewLedger() *Ledger {
+func NewLedger() Writer {
 	l := &Ledger{revision: revision.Current, working: &working{
 		hosts:   map[id.Host]*Host{},
 		rolling: map[id.Tenant]*window{},
 	}}
 	*l.windows.At(id.Fleet) = newWindow(id.Fleet, policy.NewTable())
 	l.republishWindow(l.windows.Get(id.Fleet))
-	return l
+	return Writer{l}
 }
 
 // Begin starts the first epoch. Hosts' keys derive from the secret.
-func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte, at revision.Number) {
+func (l Writer) Begin(epoch id.Epoch, secret [32]byte, at revision.Number) {
 	l.epoch, l.secret, l.revision = epoch, secret, at
 	l.deriveSecrets()
 }
 
 // Next starts a command, and returns its version.
-func (l *Ledger) Next() id.Version {
+func (l Writer) Next() id.Version {
 	l.version++
 	l.events.Clear()
 	return l.version
 }
 
 // Date gives the present command's time of day, in Unix milliseconds.
-func (l *Ledger) Date(ms int64) { l.dateMS = ms }
+func (l Writer) Date(ms int64) { l.dateMS = ms }
 
 // Epoch names the present history of versions.
 func (l *Ledger) Epoch() id.Epoch { return l.epoch }
@@ -115,19 +124,19 @@ func (l *Ledger) Network() (policy.Network, id.Version) { return l.network, l.ne
 
 // SetPools replaces the pools. A new pool takes its addresses away from the
 // outside, so none may be handed out until this version of id.Fleet is enforced.
-func (l *Ledger) SetPools(pools []policy.Prefix) {
+func (l Writer) SetPools(pools []policy.Prefix) {
 	l.network.Pools = slices.Clone(pools)
 	l.changeNetwork()
 }
 
 // SetOutside replaces what rules can reach beyond the pools. The ledger keeps its lists.
-func (l *Ledger) SetOutside(outside policy.Outside) {
+func (l Writer) SetOutside(outside policy.Outside) {
 	l.network.Outside = outside
 	l.changeNetwork()
 }
 
 // SetMTU replaces that of the network between hosts.
-func (l *Ledger) SetMTU(mtu uint16) {
+func (l Writer) SetMTU(mtu uint16) {
 	l.network.MTU = mtu
 	l.changeNetwork()
 }
@@ -139,13 +148,13 @@ func (l *Ledger) changeNetwork() {
 }
 
 // SetControllers replaces the controllers' addresses, which no VM may reach.
-func (l *Ledger) SetControllers(addrs []policy.Addr) {
+func (l Writer) SetControllers(addrs []policy.Addr) {
 	l.network.Controllers, l.networkAt = slices.Clone(addrs), l.version
 	l.events.Fleet = true
 }
 
 // AwaitNetwork makes this version of id.Fleet one that is enforced only once every host has the network as it now is.
-func (l *Ledger) AwaitNetwork() { l.fleetBarrier() }
+func (l Writer) AwaitNetwork() { l.fleetBarrier() }
 
 // fleetBarrier makes this version one that every host must acknowledge.
 func (l *Ledger) fleetBarrier() {

@@ -16,14 +16,14 @@ type hostsCopy struct {
 	common, local []byte
 }
 
-func (c *hostsCopy) load(l *Ledger, host id.Host) {
+func (c *hostsCopy) load(l Writer, host id.Host) {
 	image := l.Table(tenant).Image()
 	table := must(policy.LoadImage(image.Shared, image.IngressFor(host), host, nil, l.Floor(tenant)))
 	c.common, c.local = nil, nil
 	must(0, c.set.Apply(&policy.Update{Epoch: 1, To: l.Version(), Reset: true, Loads: []policy.Load{{Tenant: tenant, Table: table}}}))
 }
 
-func (c *hostsCopy) catchUp(l *Ledger) *policy.Table {
+func (c *hostsCopy) catchUp(l Writer) *policy.Table {
 	edit := policy.Edit{Tenant: tenant, Floor: l.Floor(tenant), Ops: policy.Merge(nil, c.common, c.local)}
 	c.common, c.local = nil, nil
 	must(0, c.set.Apply(&policy.Update{Epoch: 1, From: c.set.Head, To: l.Version(), Edits: []policy.Edit{edit}}))

@@ -47,7 +47,7 @@ func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
 }
 
 // RestNAT follows a join. It has that filter let the host's NAT address rest, which tenants have had for another purpose.
-func (l *Ledger) RestNAT(host id.Host) {
+func (l Writer) RestNAT(host id.Host) {
 	h := l.hosts[host]
 	h.NATRestsFor = policy.Tag(h.Token)
 	l.changed(h)
@@ -98,7 +98,7 @@ func (l *Ledger) openNAT(floor id.Version) {
 }
 
 // SetFloatingPools says which of the pools VMs may call.
-func (l *Ledger) SetFloatingPools(pools []policy.Prefix) {
+func (l Writer) SetFloatingPools(pools []policy.Prefix) {
 	l.network.Floating = pools
 	l.changeNetwork()
 }

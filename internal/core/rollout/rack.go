@@ -9,7 +9,7 @@ type RackID struct{ Zone, Name string }
 func (h *Host) RackID() RackID { return RackID{h.Zone, h.Rack} }
 
 // SetZone gives an enrolled host a zone.
-func (l *Ledger) SetZone(host id.Host, zone string) {
+func (l Writer) SetZone(host id.Host, zone string) {
 	if h := l.hosts[host]; h.Zone != zone {
 		h.Zone = zone
 		l.changed(h)

@@ -14,7 +14,7 @@ type restoration struct {
 
 // Restore starts a new epoch on a ledger read from a backup. Hosts may be ahead of
 // it, so no floor moves until each has joined again or is declared off, and a lease has passed.
-func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
+func (l Writer) Restore(epoch id.Epoch, atLeast id.Version) {
 	backup := l.version - 1
 	l.epoch, l.version, l.held, l.onlyUpgrading = epoch, max(l.version, atLeast), true, false
 	l.notePanelsAsFormer()
@@ -40,7 +40,7 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 }
 
 // Doubt has the latest restore count as undone its backup's versions from one on.
-func (l *Ledger) Doubt(from id.Version) {
+func (l Writer) Doubt(from id.Version) {
 	l.restorations = slices.Clone(l.restorations) // a snapshot may share it
 	latest := &l.restorations[len(l.restorations)-1]
 	latest.Backup = min(latest.Backup, from-1)

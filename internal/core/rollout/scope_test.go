@@ -212,7 +212,7 @@ func TestTheIndexOfRulesIsThatOfALoadedLedger(t *testing.T) {
 		l.Change(tenant, ops)
 		loaded := must(LoadLedger(l.Snapshot()(), l.Revision()))
 		for peer := range id.Group(3) {
-			admitters := func(l *Ledger) []admitter {
+			admitters := func(l Writer) []admitter {
 				return cmp.Or(l.windows.Get(tenant).groups.Get(peer), &group{}).admittedBy
 			}
 			if !slices.Equal(admitters(l), admitters(loaded)) {

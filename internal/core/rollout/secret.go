@@ -37,7 +37,7 @@ type rotation struct {
 }
 
 // ReplaceSecret has the fleet move to a secret that no host which is shut out by now will learn.
-func (l *Ledger) ReplaceSecret() {
+func (l Writer) ReplaceSecret() {
 	if l.rotation.Step != settled {
 		l.rotation.Again = true
 	} else {
@@ -78,7 +78,7 @@ func (l *Ledger) continueRotation(retire id.Version) {
 		l.rotation = rotation{Newest: r.Newest}
 		l.takeStep(settled)
 		if r.Again {
-			l.ReplaceSecret()
+			Writer{l}.ReplaceSecret()
 		}
 	}
 }

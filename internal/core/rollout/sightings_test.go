@@ -12,7 +12,7 @@ import (
 type watched struct {
 	*Tracker
 	now  time.Time
-	live *Ledger
+	live Writer
 }
 
 func newWatched() *watched {

@@ -61,7 +61,7 @@ func must[T any](v T, err error) T {
 
 // Snapshot captures the ledger at the cost of a Freeze, and counts as a write to it. The function that it
 // returns encodes the capture, the same on every replica, and can run beside later commands.
-func (l *Ledger) Snapshot() func() []byte {
+func (l Writer) Snapshot() func() []byte {
 	s := storedLedger{
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Starts: l.starts,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated, Leaving: l.leaving,
@@ -92,13 +92,13 @@ func (l *Ledger) Snapshot() func() []byte {
 }
 
 // readLedger returns a ledger that has yet to take its windows in.
-func readLedger(data []byte, at revision.Number) (*Ledger, []storedWindow, error) {
+func readLedger(data []byte, at revision.Number) (Writer, []storedWindow, error) {
 	var s storedLedger
 	if err := storedDecoding.Unmarshal(data, &s); err != nil {
-		return nil, nil, fmt.Errorf("reading the ledger: %w", err)
+		return Writer{}, nil, fmt.Errorf("reading the ledger: %w", err)
 	}
 	if s.Format != storedFormat {
-		return nil, nil, fmt.Errorf("the ledger has format %d, and this release reads format %d", s.Format, storedFormat)
+		return Writer{}, nil, fmt.Errorf("the ledger has format %d, and this release reads format %d", s.Format, storedFormat)
 	}
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Starts
@@ -113,7 +113,7 @@ func readLedger(data []byte, at revision.Number) (*Ledger, []storedWindow, error
 }
 
 // CheckLedger is LoadLedger, but drops each window once it has been read.
-func CheckLedger(data []byte, at revision.Number) (*Ledger, error) {
+func CheckLedger(data []byte, at revision.Number) (Writer, error) {
 	l, windows, err := readLedger(data, at)
 	errs := make([]error, len(windows))
 	parallel.For(len(windows), func(i int) { errs[i] = windows[i].blame(l.loadWindow(&windows[i]).err) })
@@ -128,16 +128,16 @@ func (s *storedWindow) blame(err error) error {
 }
 
 // LoadLedger reads what Snapshot encoded at a revision.
-func LoadLedger(data []byte, at revision.Number) (*Ledger, error) {
+func LoadLedger(data []byte, at revision.Number) (Writer, error) {
 	l, windows, err := readLedger(data, at)
 	if err != nil {
-		return nil, err
+		return Writer{}, err
 	}
 	loaded := make([]loadedWindow, len(windows))
 	parallel.For(len(loaded), func(i int) { loaded[i] = l.loadWindow(&windows[i]) })
 	for i, w := range loaded {
 		if w.err != nil {
-			return nil, windows[i].blame(w.err)
+			return Writer{}, windows[i].blame(w.err)
 		}
 		*l.windows.At(w.tenant) = w.window
 		l.republishWindow(w.window)

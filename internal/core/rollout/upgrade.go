@@ -15,7 +15,7 @@ func (l *Ledger) Revision() revision.Number { return l.revision }
 func (l *Ledger) Serves() bool { return l.epoch != 0 && l.revision == revision.Current }
 
 // Revise begins an upgrade to the next revision. Every host must then join again, and load its tables anew.
-func (l *Ledger) Revise(next revision.Number) {
+func (l Writer) Revise(next revision.Number) {
 	l.revision = next
 	l.holdForUpgrade()
 	l.reloadAt = l.version

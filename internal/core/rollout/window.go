@@ -104,7 +104,7 @@ func (l *Ledger) hold(w *window, h *Host, delta int) {
 }
 
 // Change makes a tenant's edits at the present version. Every host that they name must exist.
-func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
+func (l Writer) Change(t id.Tenant, ops []policy.Op) {
 	if len(ops) == 0 {
 		return
 	}
