@@ -35,12 +35,12 @@ func TestAHostThatEnrolsAgainAtAnotherAddressPassesABarrier(t *testing.T) {
 	host := f.Hosts("", 1).Items[0]
 	former, moved := policy.Endpoint{Addr: prefix("203.0.113.1/32").Addr, Port: 4789}, policy.Endpoint{Addr: prefix("203.0.113.2/32").Addr, Port: 4789}
 	join := func(token id.Token, from policy.Endpoint) {
-		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host.ID, Token: token, After: f.StoredLedger.Host(host.ID).Latest, Tunnel: from, Lease: time.Second}}})
+		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host.ID, Token: token, After: f.Ledger().Host(host.ID).Latest, Tunnel: from, Lease: time.Second}}})
 	}
 	reserved := func() (atFormer, atMoved bool) {
 		var fleet policy.Fleet
-		fleet.Network, _ = f.StoredLedger.Network()
-		fleet.Route(f.StoredLedger.Host(host.ID).Route())
+		fleet.Network, _ = f.Ledger().Network()
+		fleet.Route(f.Ledger().Host(host.ID).Route())
 		return fleet.Reserved(former.Addr), fleet.Reserved(moved.Addr)
 	}
 	join(98, former)
@@ -55,6 +55,6 @@ func TestAHostThatEnrolsAgainAtAnotherAddressPassesABarrier(t *testing.T) {
 
 	join(99, moved)
 	atFormer, atMoved = reserved()
-	network, _ := f.StoredLedger.Network()
+	network, _ := f.Ledger().Network()
 	equal(t, "only its route bars it afterwards", !atFormer && atMoved && len(network.Expected) == 0, true)
 }

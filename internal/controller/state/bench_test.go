@@ -48,7 +48,7 @@ func kestrel(b *testing.B) (*fixture, []id.Tenant) {
 // id, the idempotency key, the audit entry, and its share of the commands that confirm it.
 func (f *fixture) toggle(t id.Tenant, n int, on, off change.Edit) {
 	for i, e := range []change.Edit{on, off} {
-		version := f.StoredLedger.Version()
+		version := f.Ledger().Version()
 		f.must(apply.Command{
 			Request: model.RequestID{After: version, Nonce: uint64(version)}, IdempotencyKey: fmt.Sprint(version, i), SentAfter: &version,
 			Change: &change.Change{Tenant: t, Edits: []change.Edit{e}},

@@ -17,7 +17,7 @@ import (
 func (f *fixture) judge(from, to string, port uint16) policy.Verdict {
 	a, b := f.vm(from), f.vm(to)
 	flow := policy.Flow{From: policy.End{Addr: a.Addr, VM: a.ID}, To: policy.End{Addr: b.Addr, VM: b.ID}, Proto: policy.TCP, Port: port}
-	return f.StoredLedger.Table(f.tenant).Judge(flow)
+	return f.Ledger().Table(f.tenant).Judge(flow)
 }
 
 func TestNewTenantIsClosedToIngressAndOpenToEgress(t *testing.T) {
@@ -200,7 +200,7 @@ func TestAFullWindowTakesOnlyRevocations(t *testing.T) {
 	for i := range rules {
 		rules[i] = tcp(uint16(i), "0.0.0.0/0")
 	}
-	for n := 0; !f.StoredLedger.Full(f.tenant); n++ {
+	for n := 0; !f.Ledger().Full(f.tenant); n++ {
 		f.change(createGroup(fmt.Sprint("g", n), rules...))
 	}
 	equal(t, "a grant", f.run(f.edits(createVM("a"))).Err.Code, model.CodeWindowFull)

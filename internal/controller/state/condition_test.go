@@ -11,7 +11,7 @@ func TestAPlanOutlastsChangesOfMembersAlone(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	plan := func(name string) apply.Command {
 		c := f.edits(createGroup(name))
-		c.Change.IfPolicy, c.Change.IgnoreMembers = f.StoredTenants.Get(f.tenant).PolicyVersion, true
+		c.Change.IfPolicy, c.Change.IgnoreMembers = f.TenantEntry(f.tenant).PolicyVersion, true
 		return c
 	}
 	first, second := plan("first"), plan("second")

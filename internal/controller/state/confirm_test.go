@@ -20,9 +20,9 @@ func TestAVMRunsOnlyOnceItsPeersHaveItsHostsAddress(t *testing.T) {
 	f.clear(f.tenant)
 	for _, tunnel := range []policy.Addr{192<<24 | 1, 192<<24 | 2} {
 		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{
-			Host: late, Token: 1, After: f.StoredLedger.Host(late).Latest, Lease: time.Second, Tunnel: policy.Endpoint{Addr: tunnel, Port: 4789},
+			Host: late, Token: 1, After: f.Ledger().Host(late).Latest, Lease: time.Second, Tunnel: policy.Endpoint{Addr: tunnel, Port: 4789},
 		}}})
-		equal(t, "the hosts that are woken", len(f.StoredLedger.Awaits(f.StoredLedger.Events().Barriers[0])), 2)
+		equal(t, "the hosts that are woken", len(f.Ledger().Awaits(f.Ledger().Events().Barriers[0])), 2)
 		f.report(f.vm("a"), vm.Running, "")
 		for _, want := range []model.Status{model.StatusStarting, model.StatusRunning} {
 			status, _ := f.Status(f.vm("a"))

@@ -14,8 +14,8 @@ import (
 func TestAReproposedCommandAppliesAtMostOnce(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/32")
 	create, refusedOnce := f.edits(createVM("")), f.edits(createVM(""))
-	create.Request = model.RequestID{After: f.StoredLedger.Version(), Nonce: 1}
-	refusedOnce.Request = model.RequestID{After: f.StoredLedger.Version(), Nonce: 2}
+	create.Request = model.RequestID{After: f.Ledger().Version(), Nonce: 1}
+	refusedOnce.Request = model.RequestID{After: f.Ledger().Version(), Nonce: 2}
 	made := f.must(create).VMs[0]
 	f.refused(refusedOnce, model.CodePoolDry)
 	f.change(change.Edit{DeleteVM: &model.VMRef{ID: made}})
@@ -24,14 +24,14 @@ func TestAReproposedCommandAppliesAtMostOnce(t *testing.T) {
 	f.refused(refusedOnce, model.CodeDuplicate)
 
 	for range receipt.RequestWindow - 100 {
-		f.StoredLedger.Next()
+		f.txn.Ledger().Next()
 	}
 	// Other requests push the two out of memory, and at no version on the way can either apply.
 	for n := range uint64(100) {
-		f.run(apply.Command{Request: model.RequestID{After: f.StoredLedger.Version(), Nonce: 3 + n}})
+		f.run(apply.Command{Request: model.RequestID{After: f.Ledger().Version(), Nonce: 3 + n}})
 		equal(t, "applied again", f.run(create).Err == nil || f.run(refusedOnce).Err == nil, false)
 	}
-	equal(t, "requests remembered", f.txn.Requests.Seen.Len(), 100)
+	equal(t, "requests remembered", f.txn.Requests().Seen.Len(), 100)
 	f.refused(create, model.CodeStale)
 }
 
@@ -71,11 +71,11 @@ func TestARefusalIsItsKeysAnswer(t *testing.T) {
 
 func TestAnAttemptCannotOutliveTheAnswerToItsKey(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.txn.Receipts.Share, f.txn.Receipts.Recent.Least, f.txn.Receipts.Recent.Most = 0, 0, 0 // only the newest keys are kept
+	f.txn.Receipts().Share, f.txn.Receipts().Recent.Least, f.txn.Receipts().Recent.Most = 0, 0, 0 // only the newest keys are kept
 	token := f.tenantToken(f.tenant)
 	attempt := func(key string, edit change.Edit) apply.Command {
 		c := f.edits(edit)
-		c.Actor, c.IdempotencyKey, c.SentAfter = token, key, new(f.StoredLedger.Version())
+		c.Actor, c.IdempotencyKey, c.SentAfter = token, key, new(f.Ledger().Version())
 		return c
 	}
 	grant := addRule("web", allowAll)
@@ -84,9 +84,9 @@ func TestAnAttemptCannotOutliveTheAnswerToItsKey(t *testing.T) {
 	f.must(attempt("web", createGroup("web")))
 	late := attempt("key", grant)
 	f.refused(attempt("key", grant), model.CodeNotFound)
-	for i := range 2 * f.txn.Receipts.Kept {
+	for i := range 2 * f.txn.Receipts().Kept {
 		f.must(attempt(fmt.Sprint(i), createGroup(fmt.Sprint("g", i))))
-		if i >= f.txn.Receipts.Kept-1 {
+		if i >= f.txn.Receipts().Kept-1 {
 			f.refused(early, model.CodeOutdated)
 			f.refused(late, model.CodeOutdated)
 		}

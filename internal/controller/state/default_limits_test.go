@@ -19,7 +19,7 @@ func TestLimitsReachTheHostWithNoRestart(t *testing.T) {
 		specs, reassigned := f.Assignments(f.vm("db").Host)
 		equal(t, "the limits", specs[0].Limits, want)
 		equal(t, "the boot", specs[0].Boot, boot)
-		equal(t, "when the host was told", reassigned, f.StoredLedger.Version())
+		equal(t, "when the host was told", reassigned, f.Ledger().Version())
 	}
 	limit := func(p change.LimitsPatch) change.Edit {
 		return change.Edit{LimitVM: &change.LimitVM{VM: model.VMRef{Name: "db"}, Limits: p}}

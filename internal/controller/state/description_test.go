@@ -18,7 +18,7 @@ func TestDescriptionsNeverReachTheLedger(t *testing.T) {
 		f.change(change.Edit{CreateGroup: &change.CreateGroup{Name: "web", Rules: []model.RuleSpec{{Rule: rule, Description: first}}}},
 			change.Edit{CreateVM: &change.CreateVM{Name: "a", Groups: []model.GroupRef{web}}})
 		f.change(change.Edit{AddRule: &change.AddRule{Group: web, Rule: model.RuleSpec{Rule: rule, Description: second}}})
-		return f.StoredLedger.Snapshot()(), f
+		return f.txn.Ledger().Snapshot()(), f
 	}
 	plain, _ := ledgerAfter(nil, nil)
 	described, f := ledgerAfter(new("first words"), new("second words"))

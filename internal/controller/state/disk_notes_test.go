@@ -209,7 +209,7 @@ func TestAVerdictHoldsItsDiskAsANoteDoes(t *testing.T) {
 	f, from, to := moveFixture(t)
 	old, backup := f.disk("db"), reload(t, f.Live)
 	later, source := &model.Disk{ID: 99, Host: to, Tenant: old.Tenant, VM: old.VM}, folderOf(old, 3)
-	source.Verdict = vm.Departure{Offer: later.ID, To: to, At: f.StoredLedger.Version()}.Verdict()
+	source.Verdict = vm.Departure{Offer: later.ID, To: to, At: f.Ledger().Version()}.Verdict()
 	f.restoreFrom(backup)
 	f.survey(from, source)
 	f.refused(apply.Command{AcceptDisk: old.ID}, model.CodeConflict, "try again")

@@ -31,7 +31,7 @@ func replacedFixture(t *testing.T) (f *fixture, old *model.Disk) {
 		f.change(change.Edit{StopVM: &model.VMRef{Name: name}})
 		f.report(f.vm(name), vm.Stopped, "")
 	}
-	quotas := f.StoredTenants.Get(f.tenant).Quotas
+	quotas := f.TenantEntry(f.tenant).Quotas
 	quotas.DiskMiB = new(2 * imageMiB)
 	f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}})
 	f.finishImport("db", f.unprovedImport("db"))
@@ -51,13 +51,13 @@ func TestADiskIsKeptForItsOwnerIfItsSuccessorIsNotProvedWhole(t *testing.T) {
 	equal(t, "the disk that a proved copy has replaced", f.stateOf(imported), vm.DiskDeleting)
 	f.change(deleteVM("db"))
 	equal(t, "the old disk once its VM is deleted", f.stateOf(old), vm.DiskDeleting)
-	equal(t, "the tenant's usage", f.StoredTenants.Get(f.tenant).Usage.DiskMiB, imageMiB)
+	equal(t, "the tenant's usage", f.TenantEntry(f.tenant).Usage.DiskMiB, imageMiB)
 }
 
 func TestReplacedDisksCountAgainstTheQuotaUntilTheirOwnerDeletesThem(t *testing.T) {
 	f, old := replacedFixture(t)
 	for _, s := range []*Live{f.Live, reload(t, f.Live)} {
-		equal(t, "the tenant's usage", s.StoredTenants.Get(f.tenant).Usage.DiskMiB, 3*imageMiB)
+		equal(t, "the tenant's usage", s.TenantEntry(f.tenant).Usage.DiskMiB, 3*imageMiB)
 	}
 	f.refused(f.unprovedImport("web"), model.CodeQuota, "earlier imports")
 

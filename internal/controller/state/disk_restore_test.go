@@ -51,10 +51,10 @@ func (f *fixture) surveyWith(h id.Host, guests []vm.Status, folders ...vm.Folder
 
 // restoreFrom has every host rejoin.
 func (f *fixture) restoreFrom(backup *Live) {
-	newest := f.StoredLedger.Version()
+	newest := f.Ledger().Version()
 	f.Live = reload(f.t, backup)
-	f.must(apply.Command{Restore: &apply.Restore{Epoch: f.StoredLedger.Epoch() + 1, AtLeast: newest + 1, Revision: revision.Current}})
-	f.hostIDs = slices.DeleteFunc(f.hostIDs, func(h id.Host) bool { return f.StoredHosts.Get(h) == nil })
+	f.must(apply.Command{Restore: &apply.Restore{Epoch: f.Ledger().Epoch() + 1, AtLeast: newest + 1, Revision: revision.Current}})
+	f.hostIDs = slices.DeleteFunc(f.hostIDs, func(h id.Host) bool { return f.HostEntry(h) == nil })
 	for _, h := range f.hostIDs {
 		f.join(h)
 	}
@@ -166,7 +166,7 @@ func TestADiskIsNeitherSavedNorExportedWhileALaterOneMayExist(t *testing.T) {
 				f.survey(old.Host, folderOf(old, 3))
 			}
 			refused("every host has reported")
-			f.notes[other] = vm.Notes{99: {Tenant: old.Tenant, VM: old.VM, Disk: 99, Host: other, Version: f.StoredLedger.RestoredAt()}}
+			f.notes[other] = vm.Notes{99: {Tenant: old.Tenant, VM: old.VM, Disk: 99, Host: other, Version: f.Ledger().RestoredAt()}}
 			f.survey(other, folderOf(&model.Disk{ID: 99, Tenant: old.Tenant, VM: old.VM}, 2))
 			f.survey(old.Host, folderOf(old, 3))
 			refused("may have run on a later disk")
@@ -298,9 +298,9 @@ func TestAHostThatLacksItsStoreGoesIntoMaintenanceOnceItRunsNoGuest(t *testing.T
 
 func TestAHostIsToldThatItsCensusHasEnded(t *testing.T) {
 	f, old, _ := forgottenMove(t)
-	told, want := f.StoredHosts.Get(old.Host).Reassigned, f.Assignment(old.Host).Store
+	told, want := f.HostEntry(old.Host).Reassigned, f.Assignment(old.Host).Store
 	f.noteStore(old.Host, vm.StoreStatus{ID: want.ID, Generation: want.Generation, Census: want.Census})
-	equal(t, "it is told", f.StoredHosts.Get(old.Host).Reassigned > told, true)
+	equal(t, "it is told", f.HostEntry(old.Host).Reassigned > told, true)
 }
 
 func TestAGuestThatAwaitsACensusIsNotBilledAndSaysWhy(t *testing.T) {

@@ -25,7 +25,7 @@ func TestAHostThatChangesItsNATAddressLeavesNeitherOpen(t *testing.T) {
 	h := f.hostAt("192.0.2.1")
 	join := func(nat string) id.Version {
 		f.clear(id.Fleet)
-		was := f.StoredLedger.Host(h)
+		was := f.Ledger().Host(h)
 		return f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: was.Latest, Tunnel: was.Tunnel, NAT: addr(nat)}}}).Version
 	}
 	join("192.0.2.1")
@@ -64,7 +64,7 @@ func TestAnAddressIsClosedWhileAnyHostReportsIt(t *testing.T) {
 	expect("while a host that is off has it", true, 0)
 	f.must(apply.Command{RemoveHost: &apply.HostCommand{Host: f.hostIDs[1]}})
 	expect("when none has", false, 0)
-	equal(t, "the past's lists", fmt.Sprint(len(f.Network.At(reported-1).Reported), len(f.Network.At(reported).Reported)), "0 1")
+	equal(t, "the past's lists", fmt.Sprint(len(f.txn.Settings().Network.At(reported-1).Reported), len(f.txn.Settings().Network.At(reported).Reported)), "0 1")
 }
 
 func TestAddressesInARowTakeTheRoomOfOne(t *testing.T) {

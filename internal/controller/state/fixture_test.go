@@ -90,7 +90,7 @@ func (f *fixture) must(c apply.Command) model.Result {
 func (f *fixture) refused(c apply.Command, code model.Code, words ...string) model.Error {
 	f.t.Helper()
 	untouched := reload(f.t, f.Live)
-	untouched.txn.Receipts.Retention, untouched.txn.Receipts.Recent.Least, untouched.txn.Receipts.Recent.Most = f.txn.Receipts.Retention, f.txn.Receipts.Recent.Least, f.txn.Receipts.Recent.Most
+	untouched.txn.Receipts().Retention, untouched.txn.Receipts().Recent.Least, untouched.txn.Receipts().Recent.Most = f.txn.Receipts().Retention, f.txn.Receipts().Recent.Least, f.txn.Receipts().Recent.Most
 	r := f.run(c)
 	if r.Err == nil || r.Err.Code != code {
 		f.t.Fatalf("got %+v, want a refusal with %s", r.Err, code)
@@ -145,13 +145,13 @@ func (f *fixture) enrol(capacity model.Size) id.Host {
 }
 
 func (f *fixture) join(h id.Host) {
-	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second}}})
+	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.Ledger().Host(h).Latest, Lease: time.Second}}})
 }
 
 // lose fences a host and writes its leases off.
 func (f *fixture) lose(h id.Host) model.Result {
 	var sessions []rollout.SessionRef
-	for _, s := range f.StoredLedger.Host(h).Sessions {
+	for _, s := range f.Ledger().Host(h).Sessions {
 		sessions = append(sessions, rollout.SessionRef{Host: h, Session: s.ID})
 	}
 	f.must(apply.Command{Rollout: &rollout.Command{Fences: sessions}})
@@ -163,7 +163,7 @@ func (f *fixture) clear(tenants ...id.Tenant) {
 	for range 2 {
 		var c rollout.Command
 		for _, t := range tenants {
-			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: f.StoredLedger.Version(), Opened: f.StoredLedger.Version()})
+			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: f.Ledger().Version(), Opened: f.Ledger().Version()})
 		}
 		f.must(apply.Command{Rollout: &c})
 	}
@@ -278,7 +278,7 @@ func hasVM(vms []*model.VM, v *model.VM) bool {
 }
 
 func allGroups(s *store.View) (groups []*model.Group) {
-	for _, t := range store.ByKey(&s.StoredTenants) {
+	for _, t := range s.AllTenants() {
 		for _, g := range t.GroupNames().IDs() {
 			groups = append(groups, t.Group(g))
 		}

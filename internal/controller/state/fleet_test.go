@@ -120,12 +120,12 @@ func TestDrainAndRemoveAHost(t *testing.T) {
 	addr := f.vm("db").Addr
 	drained := f.must(apply.Command{DrainHost: &apply.DrainHost{Host: old, LoseDisks: true}})
 	equal(t, "drained", fmt.Sprint(len(drained.VMs), drained.Affected), fmt.Sprint(2, []id.Tenant{f.tenant}))
-	onNetwork, _ := f.StoredLedger.Table(f.tenant).Lookup(addr)
+	onNetwork, _ := f.Ledger().Table(f.tenant).Lookup(addr)
 	equal(t, "on the network before the old host has cleared", onNetwork, 0)
 	equal(t, "the record waits", f.Awaits(id.Fleet, drained.Version), true)
 	f.refused(apply.Command{RemoveHost: &apply.HostCommand{Host: old}}, model.CodeInUse, "not yet enforced")
 	f.clear(f.tenant)
-	_, host := f.StoredLedger.Table(f.tenant).Lookup(addr)
+	_, host := f.Ledger().Table(f.tenant).Lookup(addr)
 	equal(t, "its host", host, f.hostIDs[1])
 	equal(t, "the record waits", f.Awaits(id.Fleet, drained.Version), false)
 	f.must(apply.Command{RemoveHost: &apply.HostCommand{Host: old}})
@@ -186,7 +186,7 @@ func TestControllersAreReservedAddresses(t *testing.T) {
 	c := model.Controller{Node: 1, Name: "c1", APIAddr: "api.example:443", HostsAddr: "192.0.2.1:2", PeerAddr: "192.0.2.1:3"}
 	put := f.Apply(&apply.Command{PutController: &c}).Version
 	f.Apply(&apply.Command{PutController: &c})
-	network, _ := f.StoredLedger.Network()
+	network, _ := f.Ledger().Network()
 	equal(t, "reserved", fmt.Sprint(network.Controllers), "[192.0.2.1]")
 	equal(t, "for hosts", fmt.Sprint(f.HostsAddrs(put-1), f.HostsAddrs(put)), fmt.Sprint([]string{c.HostsAddr}, []string{}))
 	f.refused(apply.Command{AddPool: &apply.AddPool{Prefix: prefix("192.0.2.0/24")}}, model.CodeConflict, "controller")

@@ -18,10 +18,10 @@ func checkFrozen(t testing.TB, guard *cowtest.Guard, s *Live) {
 		return
 	}
 	if err := guard.Next(s.Freeze()); err != nil {
-		t.Fatalf("version %d: %v; store/freeze.go says how to write to the state", s.StoredLedger.Version(), err)
+		t.Fatalf("version %d: %v; store/freeze.go says how to write to the state", s.Ledger().Version(), err)
 	}
-	live, frozen := s.StoredLedger, s.Freeze().StoredLedger
-	equal(t, "frozen hosts", len(slices.Collect(frozen.Hosts())), s.StoredHosts.Len())
+	live, frozen := s.Ledger(), s.Freeze().Ledger()
+	equal(t, "frozen hosts", len(slices.Collect(frozen.Hosts())), s.HostCount())
 	for h := range live.Hosts() {
 		if !reflect.DeepEqual(frozen.Host(h.ID), h.Clone()) {
 			t.Fatalf("version %d: the ledger has changed %s without republishHost", live.Version(), h.ID)
@@ -39,9 +39,9 @@ func checkFrozen(t testing.TB, guard *cowtest.Guard, s *Live) {
 
 func TestTheFixtureCatchesAWriteToWhatAFrozenCopyShares(t *testing.T) {
 	for field, write := range map[string]func(f *fixture){
-		"Tenants":       func(f *fixture) { f.StoredTenants.Get(f.tenant).PolicyVersion++ },
-		"Hosts":         func(f *fixture) { f.StoredHosts.Get(f.hostIDs[0]).Cordoned = true },
-		"StoredTenants": func(f *fixture) { f.StoredTenants.Get(f.tenant).PackedVM(f.vm("a").ID)[9]++ },
+		"tenants":    func(f *fixture) { f.TenantEntry(f.tenant).PolicyVersion++ },
+		"hosts":      func(f *fixture) { f.HostEntry(f.hostIDs[0]).Cordoned = true },
+		"in tenants": func(f *fixture) { f.TenantEntry(f.tenant).PackedVM(f.vm("a").ID)[9]++ },
 	} {
 		f := newFixture(t, 1, "10.0.0.0/24")
 		f.change(createVM("a"))

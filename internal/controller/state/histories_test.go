@@ -45,14 +45,14 @@ type anyCommands struct {
 }
 
 func (r *anyCommands) next() (c apply.Command) {
-	r.owner, r.vm = pick(r.Rand, r.TenantNames.Values()), r.name("v")
+	r.owner, r.vm = pick(r.Rand, r.TenantsByName()), r.name("v")
 	if v := pick(r.Rand, slices.Collect(r.AllVMs())); v != nil && r.IntN(5) > 0 {
 		r.owner, r.vm = v.Tenant, v.Name
 	}
-	switch n, h := r.IntN(60), r.StoredHosts.Get(r.host()); {
-	case r.StoredLedger.Held() && n < 20:
+	switch n, h := r.IntN(60), r.HostEntry(r.host()); {
+	case r.Ledger().Held() && n < 20:
 		c.Rollout = &rollout.Command{Resume: true}
-	case n >= 24 || r.StoredHosts.Len() < 3:
+	case n >= 24 || r.HostCount() < 3:
 		c = r.randomCommands.next()
 	case n < 10:
 		c.Change = &change.Change{Tenant: r.owner, Edits: make([]change.Edit, 1+r.IntN(2)*r.IntN(3))}
@@ -63,7 +63,7 @@ func (r *anyCommands) next() (c apply.Command) {
 	case n < 15 && h.Revoked:
 		c.EnrolHost = &apply.EnrolHost{Name: h.Name, Capacity: h.Capacity, Key: model.HashToken(fmt.Sprint(r.now)), Store: h.Store.ID}
 	case n < 15:
-		c.Rollout = &rollout.Command{Join: &rollout.Join{Host: h.ID, After: r.StoredLedger.Host(h.ID).Latest, Token: max(1, r.StoredLedger.Host(h.ID).Token)}}
+		c.Rollout = &rollout.Command{Join: &rollout.Join{Host: h.ID, After: r.Ledger().Host(h.ID).Latest, Token: max(1, r.Ledger().Host(h.ID).Token)}}
 	default:
 		r.fillOne(&c, commandKinds)
 	}
@@ -84,7 +84,7 @@ func (r *anyCommands) likely(of any) any {
 	case id.Host:
 		return r.host()
 	case id.Disk:
-		return pick(r.Rand, r.StoredDisks.Keys())
+		return pick(r.Rand, r.diskIDs())
 	case id.Group:
 		return pick(r.Rand, t.GroupNames().IDs())
 	case id.VM:
@@ -92,11 +92,11 @@ func (r *anyCommands) likely(of any) any {
 	case id.Version:
 		return id.Version(0)
 	case id.Epoch:
-		return r.StoredLedger.Epoch() + id.Epoch(r.IntN(2))
+		return r.Ledger().Epoch() + id.Epoch(r.IntN(2))
 	case revision.Number:
 		return revision.Current
 	case model.TokenID:
-		return pick(r.Rand, slices.DeleteFunc(slices.Sorted(r.StoredTokens.Keys()), func(t model.TokenID) bool { return t == r.operator }))
+		return pick(r.Rand, slices.DeleteFunc(each(r.AllTokens(), func(t *model.Token) model.TokenID { return t.ID }), func(t model.TokenID) bool { return t == r.operator }))
 	case apply.Suspend:
 		return apply.Suspend{Spared: model.HashToken("operator")}
 	case model.VMRef:
@@ -106,7 +106,7 @@ func (r *anyCommands) likely(of any) any {
 	case model.SnapshotRef:
 		return model.SnapshotRef{Name: r.name("s")}
 	case change.ImportDisk:
-		imported := pick(r.Rand, []change.ImportDisk{{Upload: 1, Host: r.host(), SizeMiB: 100}, {Kept: pick(r.Rand, r.StoredDisks.Keys())}, {Snapshot: model.SnapshotRef{Name: r.name("s")}}})
+		imported := pick(r.Rand, []change.ImportDisk{{Upload: 1, Host: r.host(), SizeMiB: 100}, {Kept: pick(r.Rand, r.diskIDs())}, {Snapshot: model.SnapshotRef{Name: r.name("s")}}})
 		imported.VM.Name = r.vm
 		return imported
 	case model.RuleSpec:
@@ -128,7 +128,7 @@ func (r *anyCommands) likely(of any) any {
 	case [32]byte:
 		return model.HashToken(r.name("s"))
 	case policy.Addr:
-		return pick(r.Rand, append(t.Floating.Keys(), prefix(r.name("10.1.0.")+"/32").Addr, prefix(r.name("198.51.100.")+"/32").Addr))
+		return pick(r.Rand, append(t.FloatingAddrs(), prefix(r.name("10.1.0.")+"/32").Addr, prefix(r.name("198.51.100.")+"/32").Addr))
 	case policy.Prefix:
 		return prefix(r.name(pick(r.Rand, []string{"10.1.0.", "203.0.113."})) + "/32")
 	}
@@ -224,7 +224,7 @@ func applyWithTwin(t *testing.T, s *Live, command []byte, thorough bool) *model.
 			t.Errorf("%v\n%s", cause, debug.Stack())
 		}
 		if t.Failed() {
-			t.Fatalf("at version %d, with %v: %s", s.StoredLedger.Version(), kindsIn(must(apply.Decode(command))), must(cbor.Diagnose(model.Marshal(must(apply.Decode(command))))))
+			t.Fatalf("at version %d, with %v: %s", s.Ledger().Version(), kindsIn(must(apply.Decode(command))), must(cbor.Diagnose(model.Marshal(must(apply.Decode(command))))))
 		}
 	}()
 	same := func(what string, live, loaded any) {
@@ -239,7 +239,7 @@ func applyWithTwin(t *testing.T, s *Live, command []byte, thorough bool) *model.
 	same("the difference in results", result, twin.Apply(must(apply.Decode(command))))
 	equal(t, "the running hash", twin.Results(), s.Results())
 	equal(t, "the fingerprint that controllers compare", twin.Freeze().Fingerprint(), s.Fingerprint())
-	for _, h := range s.HostNames.All() {
+	for _, h := range s.HostsByName() {
 		same("the difference in a host's orders", s.Assignment(h), twin.Assignment(h))
 	}
 	if thorough {
@@ -256,4 +256,8 @@ func TestAnImportAfterAMoveInOneChangeIsRefused(t *testing.T) {
 	f := snapshotFixture(t)
 	f.must(apply.Command{DiskReports: []model.DiskReport{{Host: f.hostIDs[0], Status: vm.DiskStatus{ID: store.UnnamedDisk, Condition: vm.DiskPresent, Stray: true}}}})
 	f.refused(f.edits(moveTo("db", 0), change.Edit{ImportDisk: &change.ImportDisk{VM: model.VMRef{Name: "db"}, Upload: 1}}), model.CodeConflict, "being moved")
+}
+
+func (r *anyCommands) diskIDs() []id.Disk {
+	return each(r.AllDisks(), func(d *model.Disk) id.Disk { return d.ID })
 }

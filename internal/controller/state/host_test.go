@@ -12,7 +12,7 @@ import (
 func TestAMaintenanceOutlastsASave(t *testing.T) {
 	f := newFixture(t, 2, "10.0.0.0/24")
 	f.must(apply.Command{DrainHost: &apply.DrainHost{Host: f.hostIDs[0], Maintenance: true}})
-	equal(t, "in maintenance", reload(t, f.Live).StoredHosts.Get(f.hostIDs[0]).Maintenance, true)
+	equal(t, "in maintenance", reload(t, f.Live).HostEntry(f.hostIDs[0]).Maintenance, true)
 }
 
 // removeSweeper removes, while it has its lease, the host that marked the repository and is to sweep the snapshot a.
@@ -22,7 +22,7 @@ func (f *fixture) removeSweeper() (other id.Host) {
 	f.change(deleteVM("db"))
 	f.clear(f.tenant)
 	f.must(f.deletion("a"))
-	equal(f.t, "the sweeper and the marker", [2]id.Host{f.shot("a").Host, f.StoredRepository.Marker}, [2]id.Host{f.hostIDs[0], f.hostIDs[0]})
+	equal(f.t, "the sweeper and the marker", [2]id.Host{f.shot("a").Host, f.Repository().Marker}, [2]id.Host{f.hostIDs[0], f.hostIDs[0]})
 	f.must(apply.Command{RemoveHost: &apply.HostCommand{Host: f.hostIDs[0]}})
 	return f.hostIDs[1]
 }
@@ -31,15 +31,15 @@ func TestARemovedHostsSweepGoesToAnother(t *testing.T) {
 	f := snapshotFixture(t)
 	other := f.removeSweeper()
 	equal(t, "the sweeper", f.shot("a").Host, other)
-	equal(t, "the marker", f.StoredRepository.Marker, 0)
+	equal(t, "the marker", f.Repository().Marker, 0)
 }
 
 func TestARemovedHostLeavesTheMarkToAnother(t *testing.T) {
 	f := guestFixture(t)
 	other := f.addGuestHost(1000)
 	f.must(apply.Command{SetRepository: &apply.SetRepository{Location: bucket}})
-	f.must(apply.Command{RemoveHost: &apply.HostCommand{Host: f.StoredRepository.Marker}})
-	equal(t, "the marker", f.StoredRepository.Marker, other)
+	f.must(apply.Command{RemoveHost: &apply.HostCommand{Host: f.Repository().Marker}})
+	equal(t, "the marker", f.Repository().Marker, other)
 }
 
 func TestTheRevocationOfARemovedHostEnds(t *testing.T) {
@@ -47,5 +47,5 @@ func TestTheRevocationOfARemovedHostEnds(t *testing.T) {
 	revoked := f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: f.hostIDs[0]}}).Version
 	records := f.must(apply.Command{RemoveHost: &apply.HostCommand{Host: f.hostIDs[0]}}).Records
 	equal(t, "the trail is told", slices.ContainsFunc(records, func(r model.Record) bool { return r.Completes == revoked }), true)
-	equal(t, "operations left", f.Operations.All.Len(), 0)
+	equal(t, "operations left", lenOf(f.View, "operations.all"), 0)
 }

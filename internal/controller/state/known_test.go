@@ -28,6 +28,6 @@ func TestKnownNarrowingIsRefusedInAVeryLongWindow(t *testing.T) {
 	for by := 1; err == nil && by <= rollout.WindowCap/perGroup+10; by++ {
 		err = f.run(f.edits(change.Edit{SetRules: &change.SetRules{Group: named("a"), Rules: narrowed(by)}})).Err
 	}
-	equal(t, "the window is twice the cap", f.StoredLedger.Edits(f.tenant) >= 2*rollout.WindowCap, true)
+	equal(t, "the window is twice the cap", f.Ledger().Edits(f.tenant) >= 2*rollout.WindowCap, true)
 	known.Issue(t, err != nil && err.Code == model.CodeWindowFull)
 }

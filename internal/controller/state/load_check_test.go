@@ -19,7 +19,7 @@ func TestCheckSnapshotRefusesWhatLoadRefuses(t *testing.T) {
 	var whole bytes.Buffer
 	must(0, f.Snapshot()(&whole))
 	ledger, _, err := save.CheckSnapshot(bytes.NewReader(whole.Bytes()))
-	equal(t, "version", must(ledger, err).Version(), f.StoredLedger.Version())
+	equal(t, "version", must(ledger, err).Version(), f.Ledger().Version())
 
 	refused := 0
 	for rest := whole.Bytes()[len(save.Heading):]; len(rest) > 0; {

@@ -56,7 +56,7 @@ func TestNoTenantIsGivenTheAddressOfAMachine(t *testing.T) {
 // importedHostAt is hostAt for an address in a pool, where only an earlier release has let a host in.
 func (f *fixture) importedHostAt(at string) id.Host {
 	h := f.hostAt(fmt.Sprint("192.0.2.", 100+len(f.hostIDs)))
-	was := f.StoredLedger.Host(h)
+	was := f.Ledger().Host(h)
 	was.Tunnel.Addr = addr(at)
 	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: was.Token, After: was.Latest, Lease: time.Second, Tunnel: was.Tunnel}}})
 	f.Live = reload(f.t, f.Live)
@@ -76,7 +76,7 @@ func TestNoTenantIsGivenTheAddressOfAHostThatIsInAPool(t *testing.T) {
 	f.importedHostAt(f.vm("web").Addr.String())
 	f.must(apply.Command{Revision: revision.Current})
 	for _, h := range f.hostIDs {
-		was := f.StoredLedger.Host(h)
+		was := f.Ledger().Host(h)
 		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 2, After: was.Latest, Lease: time.Second, Tunnel: was.Tunnel}}})
 	}
 	f.must(apply.Command{Rollout: &rollout.Command{Resume: true}})
@@ -96,7 +96,7 @@ func TestNoVMReachesAControllerWhereItListens(t *testing.T) {
 	f.must(apply.Command{PutController: new(record)})
 	record.Bound = []policy.Addr{bound}
 	f.must(apply.Command{PutController: &record})
-	network, _ := reload(t, f.Live).StoredLedger.Network()
+	network, _ := reload(t, f.Live).Ledger().Network()
 	equal(t, "barred", slices.Contains(network.Controllers, bound), true)
 }
 
@@ -106,7 +106,7 @@ func TestNoVMReachesAControllerDuringARestore(t *testing.T) {
 		return &model.Controller{Node: 1, Name: "c", APIAddr: ip + ":7443", HostsAddr: ip + ":7444", PeerAddr: ip + ":7445"}
 	}
 	barred := func() string {
-		network, _ := reload(t, f.Live).StoredLedger.Network()
+		network, _ := reload(t, f.Live).Ledger().Network()
 		return fmt.Sprint(network.Controllers)
 	}
 	f.must(apply.Command{PutController: at("192.0.2.8")})

@@ -15,9 +15,9 @@ func TestANATAddressThatWasAnotherHostsMustRest(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")
 	a, b := f.hostAt("192.0.2.1"), f.hostAt("192.0.2.2")
 	join := func(h id.Host, nat string) (rests bool) {
-		was := f.StoredLedger.Host(h)
+		was := f.Ledger().Host(h)
 		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: was.Latest, Tunnel: was.Tunnel, NAT: addr(nat)}}})
-		return reload(t, f.Live).StoredLedger.Host(h).Route().RestsFor == policy.Tag(1)
+		return reload(t, f.Live).Ledger().Host(h).Route().RestsFor == policy.Tag(1)
 	}
 	equal(t, "a new address", join(a, "192.0.2.77"), false)
 	equal(t, "another new one", join(a, "192.0.2.78"), false)
@@ -34,12 +34,12 @@ func TestANATAddressRestsForAnotherMachineOfTheSameHost(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")
 	h := f.hostAt("192.0.2.1")
 	join := func(token id.Token) (rests bool) {
-		was := f.StoredLedger.Host(h)
+		was := f.Ledger().Host(h)
 		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: token, After: was.Latest, Tunnel: was.Tunnel, NAT: was.Tunnel.Addr}}})
-		return reload(t, f.Live).StoredLedger.Host(h).Route().RestsFor == policy.Tag(token)
+		return reload(t, f.Live).Ledger().Host(h).Route().RestsFor == policy.Tag(token)
 	}
 	enrolAgain := func() {
-		was := *f.StoredHosts.Get(h)
+		was := *f.HostEntry(h)
 		was.Key[1]++
 		f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: h}})
 		f.must(apply.Command{EnrolHost: &apply.EnrolHost{Name: was.Name, Capacity: was.Capacity, Key: was.Key}})
@@ -58,9 +58,9 @@ func TestANATAddressIsTheHostsAndNoTenants(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")
 	h, second := f.hostAt("192.0.2.1"), addr("198.51.100.7")
 	join := func(nat policy.Addr) *rollout.Host {
-		was := f.StoredLedger.Host(h)
+		was := f.Ledger().Host(h)
 		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: was.Latest, Tunnel: was.Tunnel, NAT: nat}}})
-		return reload(t, f.Live).StoredLedger.Host(h)
+		return reload(t, f.Live).Ledger().Host(h)
 	}
 	isBarred := func() bool { return slices.Contains(slices.Collect(f.Machines), policy.Endpoint{Addr: second}) }
 	equal(t, "the route of a host with one address", join(addr("192.0.2.1")).Route().NAT, 0)
@@ -79,19 +79,19 @@ func TestAFormerNATAddressIsBarredWhileAFilterMaySendFromIt(t *testing.T) {
 	f.must(apply.Command{AddPool: &apply.AddPool{Prefix: prefix("203.0.113.0/24"), Floating: true}})
 	h, first, second := f.hostAt("192.0.2.1"), addr("198.51.100.7"), addr("198.51.100.8")
 	join := func(token id.Token, nat policy.Addr) {
-		was := f.StoredLedger.Host(h)
+		was := f.Ledger().Host(h)
 		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: token, After: was.Latest, Tunnel: was.Tunnel, NAT: nat}}})
 	}
 	isBarred := func(a policy.Addr) bool { return slices.Contains(slices.Collect(f.Machines), policy.Endpoint{Addr: a}) }
 	release := func() {
 		f.Live = reload(t, f.Live)
-		f.must(apply.Command{Rollout: &rollout.Command{ReleaseNATs: f.StoredLedger.NATsToRelease()}})
+		f.must(apply.Command{Rollout: &rollout.Command{ReleaseNATs: f.Ledger().NATsToRelease()}})
 	}
 	join(10, first)
 	join(20, second)
 	release()
 	equal(t, "while the old filter may have a lease", isBarred(first), true)
-	for _, s := range slices.Clone(f.StoredLedger.Host(h).Sessions) {
+	for _, s := range slices.Clone(f.Ledger().Host(h).Sessions) {
 		f.must(apply.Command{Rollout: &rollout.Command{Losses: []rollout.SessionRef{{Host: h, Session: s.ID}}}})
 	}
 	equal(t, "while its packets may be on their way", isBarred(first), true)
@@ -109,7 +109,7 @@ func TestARemovedFloatingPoolIsClosedAgainIfItIsPrivate(t *testing.T) {
 	pool := prefix("192.168.7.0/24")
 	verdict := func() policy.Verdict {
 		var fleet policy.Fleet
-		fleet.Network, _ = f.StoredLedger.Network()
+		fleet.Network, _ = f.Ledger().Network()
 		return fleet.Bars(pool.Addr, policy.TCP, 80)
 	}
 	f.must(apply.Command{AddPool: &apply.AddPool{Prefix: pool, Floating: true}})

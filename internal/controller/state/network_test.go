@@ -26,7 +26,7 @@ func addr(text string) policy.Addr { return prefix(text + "/32").Addr }
 
 // told is the network as hosts are told of it by a controller that has restarted.
 func (f *fixture) told() policy.Network {
-	network, _ := reload(f.t, f.Live).StoredLedger.Network()
+	network, _ := reload(f.t, f.Live).Ledger().Network()
 	return network
 }
 
@@ -75,8 +75,8 @@ func TestAHostCannotMoveIntoAPool(t *testing.T) {
 	f.change(createVM("web"))
 	h := f.hostAt("192.0.2.1")
 	move := func(to policy.Addr) *rollout.Host {
-		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Tunnel: policy.Endpoint{Addr: to, Port: 1}}}})
-		return f.StoredLedger.Host(h)
+		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.Ledger().Host(h).Latest, Tunnel: policy.Endpoint{Addr: to, Port: 1}}}})
+		return f.Ledger().Host(h)
 	}
 	refused := move(f.vm("web").Addr)
 	equal(t, "its address", refused.Tunnel.Addr, addr("192.0.2.1"))
@@ -85,7 +85,7 @@ func TestAHostCannotMoveIntoAPool(t *testing.T) {
 	equal(t, "its address after a move to a floating one", move(addr("203.0.113.7")).Tunnel.Addr, addr("192.0.2.1"))
 	equal(t, "once it is mended", move(addr("192.0.2.2")).Misplaced, 0)
 	for _, ip := range []string{f.vm("web").Addr.String(), "10.0.0.3", "203.0.113.7"} {
-		equal(t, "a new host at "+ip+" has a session", f.StoredLedger.Live(f.hostAt(ip)), false)
+		equal(t, "a new host at "+ip+" has a session", f.Ledger().Live(f.hostAt(ip)), false)
 	}
 }
 
@@ -95,9 +95,9 @@ func TestAHostThatAnEarlierReleaseLetIntoAPoolJoinsAgain(t *testing.T) {
 	f.must(apply.Command{AddPool: &apply.AddPool{Prefix: prefix("10.0.0.0/24")}})
 	h := f.importedHostAt("10.0.0.9")
 	f.must(apply.Command{Revision: revision.Current})
-	was := f.StoredLedger.Host(h)
+	was := f.Ledger().Host(h)
 	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 2, After: was.Latest, Tunnel: was.Tunnel}}})
-	equal(t, "it has a session", f.StoredLedger.Live(h), true)
+	equal(t, "it has a session", f.Ledger().Live(h), true)
 }
 
 func TestTheMTUChangesOnlyWhileNoVMRuns(t *testing.T) {
@@ -176,10 +176,10 @@ func TestARevocationReplacesTheSecretInThreeBarriers(t *testing.T) {
 	old := f.told().Secrets
 	revoke := func(host int) { f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: f.hostIDs[host]}}) }
 	advance := func() {
-		f.must(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: f.StoredLedger.Version()}}}})
+		f.must(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: f.Ledger().Version()}}}})
 	}
 	retire := func() {
-		f.must(apply.Command{Rollout: &rollout.Command{RetireSecret: f.StoredLedger.SecretToRetire()}})
+		f.must(apply.Command{Rollout: &rollout.Command{RetireSecret: f.Ledger().SecretToRetire()}})
 	}
 	revoke(0)
 	next := f.told().Secrets.Others[0]
@@ -197,5 +197,5 @@ func TestARevocationReplacesTheSecretInThreeBarriers(t *testing.T) {
 	advance()
 	last := f.told().Secrets
 	equal(t, "a revoked host knows a secret", last.Accepts(old.Send) || last.Accepts(next), false)
-	equal(t, "it is still being replaced", f.StoredLedger.ReplacingSecret(), false)
+	equal(t, "it is still being replaced", f.Ledger().ReplacingSecret(), false)
 }

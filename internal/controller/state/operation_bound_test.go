@@ -34,5 +34,5 @@ func TestATenantsOpenConditionsAreBoundedTogether(t *testing.T) {
 	f.change(deletes...)
 	f.clear(f.tenant)
 	f.change(startWeb)
-	equal(t, "the conditions left", f.Operations.OpenCount.Get(f.tenant), 3)
+	equal(t, "the conditions left", f.OpenConditions(f.tenant), 3)
 }

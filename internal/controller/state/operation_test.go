@@ -93,7 +93,7 @@ func TestTheTrailLearnsWhenAStopTookHold(t *testing.T) {
 	equal(t, "its record waits", stop.Records[0].WaitsForVMs, true)
 	end := f.says(vm.Stopped).Records
 	equal(t, "the report completes it", len(end) == 1 && end[0].Completes == stop.Version && end[0].At == f.now, true)
-	equal(t, "nothing is left", f.Operations.All.Len()+f.Operations.Debt.Len()+f.Operations.Conditions.Len(), 0)
+	equal(t, "nothing is left", lenOf(f.View, "operations.all")+lenOf(f.View, "operations.debts")+lenOf(f.View, "operations.conditions"), 0)
 }
 
 func TestACrashMakesAVMWantedOff(t *testing.T) {
@@ -135,7 +135,7 @@ func TestAFailureThatIsForgottenIsNotTakenForASuccess(t *testing.T) {
 	}
 	equal(t, "the oldest two", f.stands(versions[0])+", "+f.stands(versions[1]), "forgotten, failed")
 	f.must(apply.Command{DeleteTenant: &apply.DeleteTenant{Tenant: f.tenant}})
-	equal(t, "operations left", f.Operations.All.Len(), 0)
+	equal(t, "operations left", lenOf(f.View, "operations.all"), 0)
 }
 
 func TestDuringAHoldAHostThatHasNotRejoinedMayHaveALease(t *testing.T) {
@@ -219,8 +219,8 @@ func TestAGuestCountsAtItsFormerSizeUntilItHasEnded(t *testing.T) {
 			counts := func(want model.Size) {
 				t.Helper()
 				for _, s := range []*Live{f.Live, reload(t, f.Live)} {
-					equal(t, "its tenant's usage", s.StoredTenants.Get(f.tenant).Usage.Size, want)
-					equal(t, "its host's", s.StoredHosts.Get(f.vm("web").Host).Used, want)
+					equal(t, "its tenant's usage", s.TenantEntry(f.tenant).Usage.Size, want)
+					equal(t, "its host's", s.HostEntry(f.vm("web").Host).Used, want)
 				}
 			}
 			f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Patch: &apply.QuotaPatch{MemoryMiB: new(640)}}})

@@ -21,7 +21,7 @@ func (f *fixture) step(c apply.Command) model.Result {
 
 func (f *fixture) enforce() {
 	for range 2 {
-		now := f.StoredLedger.Version()
+		now := f.Ledger().Version()
 		f.step(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: now, Opened: now}}}})
 	}
 }

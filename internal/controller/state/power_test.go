@@ -29,7 +29,7 @@ func TestARestoredSuspensionCutsNoGuestsPower(t *testing.T) {
 	f := newFixture(t, 40, "10.0.0.0/20")
 	f.change(createVMs("a", model.SweptAtOnce+1))
 	f.change(change.Edit{SuspendTenant: new(change.SuspendTenant), Force: true})
-	last := f.StoredTenants.Get(f.tenant).PowerSweep.Left[0]
+	last := f.TenantEntry(f.tenant).PowerSweep.Left[0]
 	f.restore()
 	f.must(apply.Command{PowerSweep: f.tenant})
 	equal(t, "stopped, and forced", [2]bool{f.FindVM(last).Stopped, f.FindVM(last).Force}, [2]bool{true, false})

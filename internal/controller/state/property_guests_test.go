@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -24,7 +25,7 @@ func (r *randomCommands) addGuests() {
 		r.addGuestHost(1000)
 	}
 	r.must(apply.Command{SetRepository: &apply.SetRepository{Location: bucket}})
-	r.findsRepository(r.StoredRepository.Marker, "")
+	r.findsRepository(r.Repository().Marker, "")
 }
 
 // guestCommand is mostly what a working host would say next, so that moves and snapshots get through all their steps.
@@ -34,13 +35,13 @@ func (r *randomCommands) guestCommand() apply.Command {
 	switch n := r.IntN(20); {
 	case n == 0:
 		h := r.host()
-		store := vm.StoreStatus{ID: cmp.Or(r.StoredHosts.Get(h).Store.ID, id.Store(h)), Generation: 1, HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: r.StoredRepository.Version}}
+		store := vm.StoreStatus{ID: cmp.Or(r.HostEntry(h).Store.ID, id.Store(h)), Generation: 1, HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: r.Repository().Version}}
 		return pick(r.Rand, []apply.Command{
 			{Note: &model.HostNote{Host: h, Kind: vm.Guests, Store: store}}, {CordonHost: &apply.CordonHost{Host: h, Cordoned: false}},
 			{UpdateHost: &apply.UpdateHost{Host: h, Capacity: model.Size{CPUs: r.IntN(9)}, DiskMiB: new(500 * r.IntN(5)), Overcommit: r.IntN(2) == 0}},
 		})
 	case v == nil || n == 1 && len(guests) < 3:
-		return apply.Command{Change: &change.Change{Tenant: pick(r.Rand, r.TenantNames.Values()), Edits: []change.Edit{createGuest(r.name("guest"))}}}
+		return apply.Command{Change: &change.Change{Tenant: pick(r.Rand, r.TenantsByName()), Edits: []change.Edit{createGuest(r.name("guest"))}}}
 	case n < 6:
 		return r.guestRequest(v)
 	}
@@ -64,12 +65,12 @@ func (r *randomCommands) guestRequest(v *model.VM) apply.Command {
 }
 
 func (r *randomCommands) guestReport(v *model.VM) apply.Command {
-	switch n, s := r.IntN(6), pick(r.Rand, r.Snapshots.At(v.Host)); {
+	switch n, s := r.IntN(6), pick(r.Rand, r.SnapshotsAt(v.Host)); {
 	case n == 0 && s != nil:
 		status := vm.SnapshotStatus{SnapshotJob: s.Job(), Failure: pick(r.Rand, []string{"", "", "", "full"}), Stored: vm.Stored{Bytes: 10 << 20}}
 		return apply.Command{SnapshotReports: []model.SnapshotReport{{Host: s.Host, Status: status}}}
 	case n <= 1:
-		now := r.StoredLedger.Version()
+		now := r.Ledger().Version()
 		return apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: v.Tenant, Cleared: now, Opened: now}}}}
 	case n <= 3:
 		status := vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}
@@ -99,9 +100,9 @@ func (r *randomCommands) noteStages(reached map[string]bool) {
 		note("handed over", v.Second.Former)
 		note("rescue", v.Rescue.Disk() != nil)
 		note("made of a snapshot", v.Snapshot != 0)
-		note("overcommit", v.Disk != 0 && r.StoredHosts.Get(v.Host).Store.Overcommit)
+		note("overcommit", v.Disk != 0 && r.HostEntry(v.Host).Store.Overcommit)
 	}
-	for _, s := range r.Snapshots.All.All() {
+	for _, s := range r.AllSnapshots() {
 		note(fmt.Sprint("snapshot ", s.State), true)
 	}
 }
@@ -109,23 +110,23 @@ func (r *randomCommands) noteStages(reached map[string]bool) {
 // checkSnapshots works their indexes out again, and returns what they add to each tenant's usage.
 func checkSnapshots(t *testing.T, s *Live) map[id.Tenant]model.Usage {
 	usage, readers := map[id.Tenant]model.Usage{}, map[id.Snapshot]int{}
-	for _, shot := range s.Snapshots.All.All() {
+	for _, shot := range s.AllSnapshots() {
 		u := usage[shot.Tenant]
 		u.Snapshots, u.SnapshotMiB = u.Snapshots+1, u.SnapshotMiB+shot.ChargedMiB()
 		usage[shot.Tenant] = u
-		equal(t, "a snapshot is listed under its VM", slices.Contains(s.Snapshots.OfVM(shot.VM), shot), true)
-		equal(t, "a snapshot with work left is listed under its host", slices.Contains(s.Snapshots.At(shot.Host), shot), shot.Host != 0 || shot.State == model.SnapshotDeleting)
-		equal(t, "a snapshot has a tenant, or is being deleted", s.StoredTenants.Get(shot.Tenant) != nil || shot.State == model.SnapshotDeleting, true)
+		equal(t, "a snapshot is listed under its VM", slices.Contains(s.SnapshotsOfVM(shot.VM), shot), true)
+		equal(t, "a snapshot with work left is listed under its host", slices.Contains(s.SnapshotsAt(shot.Host), shot), shot.Host != 0 || shot.State == model.SnapshotDeleting)
+		equal(t, "a snapshot has a tenant, or is being deleted", s.TenantEntry(shot.Tenant) != nil || shot.State == model.SnapshotDeleting, true)
 		if shot.State == model.SnapshotCreating {
 			equal(t, "the disk of a snapshot that is being taken", cmp.Or(s.FindVM(shot.VM), &store.NoVM).Disk, shot.Disk)
 		}
 	}
-	for _, d := range s.StoredDisks.All() {
+	for _, d := range s.AllDisks() {
 		if d.ReadsSnapshot() {
 			readers[d.Snapshot]++
-			equal(t, "the snapshot that a disk is to be made of", cmp.Or(s.Snapshots.All.Get(d.Snapshot), &model.DiskSnapshot{}).State, model.SnapshotReady)
+			equal(t, "the snapshot that a disk is to be made of", cmp.Or(s.FindSnapshot(d.Snapshot), &model.DiskSnapshot{}).State, model.SnapshotReady)
 		}
 	}
-	equal(t, "the readers of snapshots are counted", maps.Equal(maps.Collect(s.SnapshotReaders.All()), readers), true)
+	equal(t, "the readers of snapshots are counted", maps.Equal(maps.Collect(private[cow.Map[id.Snapshot, int]](s.View, "snapshotReaders").All()), readers), true)
 	return usage
 }

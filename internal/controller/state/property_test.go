@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -40,13 +41,13 @@ func pick[T any](r *rand.Rand, items []T) (item T) {
 }
 
 func (r *randomCommands) name(prefix string) string { return fmt.Sprint(prefix, r.IntN(4)) }
-func (r *randomCommands) host() id.Host             { return pick(r.Rand, r.HostNames.Values()) }
+func (r *randomCommands) host() id.Host             { return pick(r.Rand, r.HostsByName()) }
 
 func (r *randomCommands) groupName(t id.Tenant) string {
 	if r.IntN(10) == 0 || t == 0 {
 		return r.name("g")
 	}
-	return pick(r.Rand, namesIn(r.StoredTenants.Get(t).GroupNames()))
+	return pick(r.Rand, namesIn(r.TenantEntry(t).GroupNames()))
 }
 
 func (r *randomCommands) rule(t id.Tenant) model.RuleSpec {
@@ -69,11 +70,11 @@ func (r *randomCommands) blocks() *change.BlockList {
 func (r *randomCommands) edit(t id.Tenant) change.Edit {
 	g, v := r.groupName(t), model.VMRef{Name: r.name("v")}
 	if t != 0 && r.IntN(10) > 0 {
-		v.Name = pick(r.Rand, namesIn(r.StoredTenants.Get(t).VMNames()))
+		v.Name = pick(r.Rand, namesIn(r.TenantEntry(t).VMNames()))
 	}
 	var floating policy.Addr
 	if t != 0 {
-		floating = pick(r.Rand, r.StoredTenants.Get(t).Floating.Keys())
+		floating = pick(r.Rand, r.TenantEntry(t).FloatingAddrs())
 	}
 	return pick(r.Rand, []change.Edit{
 		createGroup(r.name("g"), r.rule(t)), renameGroup(g, r.name("g")), deleteGroup(g),
@@ -97,7 +98,7 @@ func (r *randomCommands) edit(t id.Tenant) change.Edit {
 }
 
 func (r *randomCommands) next() apply.Command {
-	t, h, now := pick(r.Rand, r.TenantNames.Values()), r.host(), r.StoredLedger.Version()
+	t, h, now := pick(r.Rand, r.TenantsByName()), r.host(), r.Ledger().Version()
 	var c apply.Command
 	switch n := r.IntN(115 + r.guestShare); {
 	case n >= 115:
@@ -113,13 +114,13 @@ func (r *randomCommands) next() apply.Command {
 		}
 	case n < 73:
 		upTo := now - id.Version(r.IntN(4))
-		target := pick(r.Rand, append(r.StoredLedger.Tenants(), id.Fleet))
+		target := pick(r.Rand, append(r.Ledger().Tenants(), id.Fleet))
 		return apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: target, Cleared: upTo, Opened: upTo}}}}
 	case n < 79:
-		return apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: r.StoredLedger.Host(h).Latest}}}
+		return apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: r.Ledger().Host(h).Latest}}}
 	case n < 81:
 		var sessions []rollout.SessionRef
-		for _, s := range r.StoredLedger.Host(h).Sessions {
+		for _, s := range r.Ledger().Host(h).Sessions {
 			sessions = append(sessions, rollout.SessionRef{Host: h, Session: s.ID})
 		}
 		return apply.Command{Rollout: &rollout.Command{Fences: sessions, Losses: sessions}}
@@ -140,7 +141,7 @@ func (r *randomCommands) next() apply.Command {
 			{DefaultBlocks: &apply.EditDefaultBlocks{Blocks: r.blocks().Blocks, Remove: r.IntN(2) == 0}},
 			{DrainHost: &apply.DrainHost{Host: h, LoseDisks: r.IntN(2) == 0}}, {DeclareHostOff: &apply.HostCommand{Host: h}},
 			{EnrolHost: &apply.EnrolHost{Name: r.name("h"), Capacity: model.Size{CPUs: 32, MemoryMiB: 8192}}},
-			{RemoveHost: &apply.HostCommand{Host: pick(r.Rand, r.HostNames.Values()[1:])}},
+			{RemoveHost: &apply.HostCommand{Host: pick(r.Rand, r.HostsByName()[1:])}},
 			{AddPool: &apply.AddPool{Prefix: prefix(r.name("10.1.0.") + "/32")}},
 			{AddPool: &apply.AddPool{Prefix: prefix(r.name("203.0.113.") + "/32"), Floating: true}},
 			{RemovePool: &apply.RemovePool{Prefix: prefix(r.name("10.1.0.") + "/32")}}, {RemovePool: &apply.RemovePool{Prefix: prefix(r.name("203.0.113.") + "/32")}},
@@ -158,14 +159,14 @@ func (r *randomCommands) next() apply.Command {
 }
 
 func (r *randomCommands) diskCommand(h id.Host) apply.Command {
-	d := cmp.Or(pick(r.Rand, r.StoredDisks.Values()), &model.Disk{ID: 1, Host: h})
+	d := cmp.Or(pick(r.Rand, r.AllDisks()), &model.Disk{ID: 1, Host: h})
 	status := vm.DiskStatus{ID: d.ID, Condition: vm.DiskCondition(1 + r.IntN(4)), Generation: vm.Generation(r.IntN(9)), SizeMiB: 200, BaseMiB: 20, Shared: vm.ImageKey(r.IntN(2))}
 	return pick(r.Rand, []apply.Command{
 		{DiskReports: []model.DiskReport{{Host: d.Host, Status: status}}}, {DiskReports: []model.DiskReport{{Host: d.Host, Status: status}}},
 		{DiskReports: []model.DiskReport{{Host: h, Status: vm.DiskStatus{ID: id.Disk(1 + r.IntN(3)), Condition: vm.DiskPresent, Stray: true}}}},
 		{Note: &model.HostNote{Host: h, Kind: pick(r.Rand, []vm.Kind{vm.Guests, vm.Namespaces}), Store: vm.StoreStatus{ID: id.Store(r.IntN(8)) & 4, HoldsMiB: 2000}}},
 		{AddImage: &model.Image{Name: "disk", URL: "https://images.example/disk", SHA256: model.HashToken("disk")}},
-		{DeleteDisk: &apply.DeleteDisk{Disk: d.ID}, Request: model.RequestID{After: r.StoredLedger.Version(), Nonce: r.Uint64()}},
+		{DeleteDisk: &apply.DeleteDisk{Disk: d.ID}, Request: model.RequestID{After: r.Ledger().Version(), Nonce: r.Uint64()}},
 	})
 }
 
@@ -177,21 +178,21 @@ func checkDisks(t *testing.T, s *Live) {
 		counted[base] = true
 	}
 	staged := 0
-	for _, d := range s.StoredDisks.All() {
+	for _, d := range s.AllDisks() {
 		if d.State != vm.DiskDeleting {
 			reserve(d.Host, d.SizeMiB, d.BaseMiB, d.Shared)
 		}
 		v := s.FindVM(d.VM)
 		if d.State == vm.DiskStaged {
 			staged++
-			equal(t, "a staged disk is its VM's next, and is indexed", v != nil && v.NextDisk == d.ID && s.Staged.Get(d.ID) == d, true)
+			equal(t, "a staged disk is its VM's next, and is indexed", v != nil && v.NextDisk == d.ID && private[cow.Sorted[id.Disk, *model.Disk]](s.View, "staged").Get(d.ID) == d, true)
 		}
 		equal(t, "a disk in use is its VM's", !d.InUse() || v != nil && v.Disk == d.ID, true)
 	}
-	equal(t, "staged disks", s.Staged.Len(), staged)
+	equal(t, "staged disks", lenOf(s.View, "staged"), staged)
 	for v := range s.AllVMs() {
 		equal(t, "a VM has a disk if it has an image or a snapshot", v.Disk != 0, v.Image != "" || v.Snapshot != 0)
-		equal(t, "a VM has a next disk if it is in a transfer", s.Staged.Get(v.NextDisk) != nil, v.Transfer != model.Transfer{})
+		equal(t, "a VM has a next disk if it is in a transfer", private[cow.Sorted[id.Disk, *model.Disk]](s.View, "staged").Get(v.NextDisk) != nil, v.Transfer != model.Transfer{})
 		if r := v.Rescue; r != nil && r.SizeMiB != 0 {
 			reserve(v.Host, r.SizeMiB, r.BaseMiB, r.Shared)
 		}
@@ -199,7 +200,7 @@ func checkDisks(t *testing.T, s *Live) {
 			equal(t, "a VM's disk", fmt.Sprint(d.InUse(), d.Host, d.Tenant, d.VM, d.SizeMiB), fmt.Sprint(true, v.Host, v.Tenant, v.ID, v.DiskMiB))
 		}
 	}
-	for _, h := range s.StoredHosts.All() {
+	for _, h := range s.AllHosts() {
 		equal(t, "a host's reserved room", h.ReservedMiB, reserved[h.ID])
 	}
 }
@@ -230,7 +231,7 @@ func TestRandomHistories(t *testing.T) {
 					r.guard = cowtest.Guard{}
 				}
 				checkCapacity := watchCapacity(t, r.Live, &c)
-				drift := twin.StoredResults - r.StoredResults
+				drift := twin.Results() - r.Results()
 				got := r.run(c)
 				checkCapacity()
 				if repeated := voter.Apply(&c); voter.Results() != r.Results() {
@@ -239,7 +240,7 @@ func TestRandomHistories(t *testing.T) {
 				if got.Err != nil {
 					outcomes[got.Err.Code]++
 					skipRefused(twin, c, got.Err)
-					twin.StoredResults = r.StoredResults + drift // Its stand-in may be refused for another reason.
+					twin.txn.SetResults(r.Results() + drift) // Its stand-in may be refused for another reason.
 				} else if want := twin.Apply(&c); !reflect.DeepEqual(got, want) {
 					t.Fatalf("step %d: the twins answered %+v and %+v", step, got, want)
 				}
@@ -294,20 +295,20 @@ func checkIndexes(t *testing.T, s *Live) {
 		usage[g.Tenant] = u
 		alike(t, "group by name", s.Group(g.Tenant, named(g.Name)), g)
 		var live []policy.Rule
-		for _, r := range s.StoredLedger.Table(g.Tenant).Rules(g.ID) {
+		for _, r := range s.Ledger().Table(g.Tenant).Rules(g.ID) {
 			if r.To == id.Forever {
 				live = append(live, r.Rule)
 			}
 		}
 		slices.SortFunc(live, policy.Rule.Compare)
-		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.StoredTenants.Get(g.Tenant).Quarantines) > 0, true)
-		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.StoredTenants.Get(g.Tenant).Quarantines) == 0, true)
+		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.TenantEntry(g.Tenant).Quarantines) > 0, true)
+		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.TenantEntry(g.Tenant).Quarantines) == 0, true)
 		for _, r := range live {
-			equal(t, "the ledger has the rule's end", s.StoredLedger.Table(g.Tenant).Deadline(g.ID, r), policy.Time(g.Expires(r)))
+			equal(t, "the ledger has the rule's end", s.Ledger().Table(g.Tenant).Deadline(g.ID, r), policy.Time(g.Expires(r)))
 		}
 		due := store.ExpiringGroup{At: g.NextDeadline(), Group: g.ID, Tenant: g.Tenant}
-		equal(t, "a group is on its tenant's agenda", slices.Contains(slices.Collect(s.GroupAgenda.Items.All()), store.Dated[store.ExpiringGroup]{Tenant: g.Tenant, At: due.At, Item: due}) && slices.Contains(s.GroupAgenda.TenantsDue(due.At), g.Tenant), due.At != 0)
-		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.ExpiringGroups.All()), due), g.NextDeadline() != 0)
+		equal(t, "a group is on its tenant's agenda", slices.Contains(slices.Collect(private[cow.Set[store.Dated[store.ExpiringGroup]]](s.GroupAgenda(), "items").All()), store.Dated[store.ExpiringGroup]{Tenant: g.Tenant, At: due.At, Item: due}) && slices.Contains(s.GroupAgenda().TenantsDue(due.At), g.Tenant), due.At != 0)
+		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.ExpiringGroups()), due), g.NextDeadline() != 0)
 		for _, r := range g.Rules {
 			if r.Peer != 0 {
 				equal(t, "a rule's peer exists", s.Group(g.Tenant, model.GroupRef{ID: r.Peer}) != nil, true)
@@ -328,8 +329,8 @@ func checkIndexes(t *testing.T, s *Live) {
 		}
 		usage[v.Tenant], used[v.Host] = u, used[v.Host].Plus(v.Footprint())
 		alike(t, "VM by name", s.VM(v.Tenant, model.VMRef{Name: v.Name}), v)
-		equal(t, "VM on its host", hasVM(s.VMsOn(s.StoredHosts.Get(v.Host)), v), true)
-		spans := s.StoredLedger.Table(v.Tenant).Spans(v.Addr)
+		equal(t, "VM on its host", hasVM(s.VMsOn(s.HostEntry(v.Host)), v), true)
+		spans := s.Ledger().Table(v.Tenant).Spans(v.Addr)
 		last := spans[len(spans)-1]
 		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.GroupsInForce()), true)
 		equal(t, "the ledger has its floating address", last.Floating, v.Floating)
@@ -343,8 +344,8 @@ func checkIndexes(t *testing.T, s *Live) {
 			equal(t, "member listed", hasVM(s.Members(v.Tenant, g, "", s.VMCount()).Items, v), true)
 		}
 	}
-	unheld, floatingIn := s.Floating.Len(), map[policy.Addr]id.Tenant{}
-	for _, f := range store.ByKey(&s.Floating) {
+	unheld, floatingIn := lenOf(s.View, "floating"), map[policy.Addr]id.Tenant{}
+	for _, f := range s.AllFloating() {
 		u := usage[f.Tenant]
 		u.Floating++
 		usage[f.Tenant], floatingIn[f.Addr] = u, f.Tenant
@@ -355,8 +356,8 @@ func checkIndexes(t *testing.T, s *Live) {
 		}
 	}
 	equal(t, "floating addresses unaccounted for", unheld, 0)
-	for _, tenant := range s.StoredLedger.Tenants() {
-		table := s.StoredLedger.Table(tenant)
+	for _, tenant := range s.Ledger().Tenants() {
+		table := s.Ledger().Table(tenant)
 		for a := range table.Addrs() {
 			for _, span := range table.Spans(a) {
 				equal(t, "one VM for an address in all windows", owners[a] == 0 || owners[a] == span.ID, true)
@@ -375,61 +376,61 @@ func checkIndexes(t *testing.T, s *Live) {
 		}
 	}
 	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.VMCount())
-	for _, tenant := range s.StoredTenants.All() {
+	for _, tenant := range s.AllTenants() {
 		u, blocked, inLedger := usage[tenant.ID], map[policy.Block]bool{}, map[policy.Block]bool{}
-		for b := range tenant.Blocks.All() {
+		for b := range tenant.Blocks() {
 			u.CountBlock(model.BlockChange{After: b})
 			blocked[b.Flows] = true
 			equal(t, "a block is indexed by its set", slices.Contains(slices.Collect(s.BlocksIn(b.Tenant, b.Set)), b), true)
-			for in, at := range map[*store.Agenda[*model.Block]]model.Time{&s.BlockAgenda: b.Ends, &s.DatedBlocks: model.Time(b.Expires)} {
-				equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(in.Items.All()), store.Dated[*model.Block]{Tenant: b.Tenant, At: at, Item: b}) && slices.Contains(in.TenantsDue(at), b.Tenant), at != 0)
+			for in, at := range map[*store.Agenda[*model.Block]]model.Time{s.BlockAgendas()[0]: b.Ends, s.BlockAgendas()[1]: model.Time(b.Expires)} {
+				equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(private[cow.Set[store.Dated[*model.Block]]](in, "items").All()), store.Dated[*model.Block]{Tenant: b.Tenant, At: at, Item: b}) && slices.Contains(in.TenantsDue(at), b.Tenant), at != 0)
 			}
 		}
-		for b, to := range s.StoredLedger.Table(tenant.ID).Blocks {
+		for b, to := range s.Ledger().Table(tenant.ID).Blocks {
 			if to == id.Forever {
 				inLedger[b] = true
 			}
 		}
 		equal(t, "the ledger has the tenant's blocks", maps.Equal(inLedger, blocked), true)
-		for _, d := range s.StoredDisks.All() {
+		for _, d := range s.AllDisks() {
 			u.DiskMiB += d.SizeMiB * model.CountTrue(d.Replaced && d.Tenant == tenant.ID)
 		}
 		equal(t, "usage", tenant.Usage, u)
 		equal(t, "names", [2]int{len(tenant.VMNames().IDs()), len(tenant.GroupNames().IDs())}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
-		for _, a := range s.Awaited.Get(tenant.ID) {
+		for _, a := range s.Awaited(tenant.ID) {
 			equal(t, "a record that waits is enforced", s.Enforced(tenant.ID, a.Version), false)
 		}
 	}
 	for _, g := range allGroups(s.View) {
-		tenant := s.StoredTenants.Get(g.Tenant)
+		tenant := s.TenantEntry(g.Tenant)
 		equal(t, "members", [2]int{tenant.MemberCount(g.ID), len(s.Members(g.Tenant, g.ID, "", s.VMCount()).Items)}, [2]int{members[g.ID], members[g.ID]})
 		equal(t, "referrers", maps.Equal(maps.Collect(tenant.Referrers(g.ID)), referrers[g.ID]), true)
 		equal(t, "a group's owner", s.OwnerOfGroup(g.ID), g.Tenant)
 	}
 	equal(t, "groups", s.Counts().Groups, len(allGroups(s.View)))
 	var open []store.Slot
-	for _, h := range s.StoredHosts.All() {
+	for _, h := range s.AllHosts() {
 		equal(t, "host's use", h.Used, used[h.ID])
-		equal(t, "host's liveness", h.Live, s.StoredLedger.Live(h.ID))
-		if slices.Contains(slices.Collect(s.OpenHosts.WithRoom(store.Load{})), store.SlotOf(&h.Host)) && h.Open() {
+		equal(t, "host's liveness", h.Live, s.Ledger().Live(h.ID))
+		if slices.Contains(slices.Collect(new(s.OpenHosts()).WithRoom(store.Load{})), store.SlotOf(&h.Host)) && h.Open() {
 			open = append(open, store.SlotOf(&h.Host))
 		} else {
 			equal(t, "open host not listed", h.Open(), false)
 		}
 	}
-	equal(t, "open hosts", s.OpenHosts.Count, len(open))
+	equal(t, "open hosts", new(s.OpenHosts()).Count, len(open))
 }
 
 // watchCapacity returns a check to run after a command. A host gets beyond its capacity, or further beyond, only by what an operator takes off that.
 func watchCapacity(t *testing.T, s *Live, c *apply.Command) func() {
 	type room struct{ used, capacity model.Size }
 	before := map[id.Host]room{}
-	for _, h := range s.StoredHosts.All() {
+	for _, h := range s.AllHosts() {
 		before[h.ID] = room{h.Used, h.Capacity}
 	}
 	return func() {
 		t.Helper()
-		for _, h := range s.StoredHosts.All() {
+		for _, h := range s.AllHosts() {
 			was, lowered := before[h.ID], c.UpdateHost != nil && c.UpdateHost.Host == h.ID
 			fits := func(used, capacity, wasUsed, wasCapacity int) bool {
 				return used <= capacity || used <= wasUsed && (lowered || capacity >= wasCapacity)
@@ -444,9 +445,9 @@ func watchCapacity(t *testing.T, s *Live, c *apply.Command) func() {
 func checkDebts(t *testing.T, s *Live) {
 	t.Helper()
 	nearlyPaid := 0
-	for owed := range s.Operations.Debt.Values() {
+	for owed := range private[cow.Map[id.VM, *model.Debt]](s.View, "operations.debts").Values() {
 		nearlyPaid += model.CountTrue(owed.NearlyPaid)
-		equal(t, "a debt awaits what is enforced", owed.Awaits != 0 && s.StoredLedger.Enforced(owed.Tenant, owed.Awaits), false)
+		equal(t, "a debt awaits what is enforced", owed.Awaits != 0 && s.Ledger().Enforced(owed.Tenant, owed.Awaits), false)
 	}
-	equal(t, "nearly paid debts", s.Operations.NearlyPaid.Len(), nearlyPaid)
+	equal(t, "nearly paid debts", lenOf(s.View, "operations.nearlyPaid"), nearlyPaid)
 }

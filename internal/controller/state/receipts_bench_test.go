@@ -17,7 +17,7 @@ func BenchmarkHalfAnHourOfKeys(b *testing.B) {
 	const perSecond, perMinute = 20_000, 60 * 20_000
 	for b.Loop() {
 		r := rand.New(rand.NewPCG(1, 1))
-		tenants, keys, requests := rand.NewZipf(r, 1.01, 1, 100_000), receipt.New(func(id.Tenant) bool { return true }), New().txn.Requests
+		tenants, keys, requests := rand.NewZipf(r, 1.01, 1, 100_000), receipt.New(func(id.Tenant) bool { return true }), New().txn.Requests()
 		for v := id.Version(1); v <= 30*perMinute; v++ {
 			one := receipt.Receipt{Version: v, Digest: r.Uint64(), Applied: v, Answer: "\xa1\x06\x81\x1b12345678"}
 			binary.LittleEndian.PutUint64(one.Key[:], r.Uint64())

@@ -18,7 +18,7 @@ import (
 // flood sends keyed refusals as a token, without the fixture's checks.
 func (f *fixture) flood(actor model.TokenID, n int, message string) {
 	for range n {
-		f.Apply(&apply.Command{Actor: actor, IdempotencyKey: fmt.Sprint(f.StoredLedger.Version()), Settle: &apply.Settle{Refusal: model.Refuse(model.CodeInvalid, "", "%s", message)}})
+		f.Apply(&apply.Command{Actor: actor, IdempotencyKey: fmt.Sprint(f.Ledger().Version()), Settle: &apply.Settle{Refusal: model.Refuse(model.CodeInvalid, "", "%s", message)}})
 	}
 }
 
@@ -56,7 +56,7 @@ func TestKeysMakeRoomAtTheCostOfWhoeverFloods(t *testing.T) {
 		loud = append(loud, f.tenantToken(tenants[i]))
 	}
 	shrink := func() {
-		rs := f.txn.Receipts
+		rs := f.txn.Receipts()
 		rs.Recent.Least, rs.Recent.Most, rs.Long.Budget, rs.Share, rs.Budget = 300, 300, 20_000, 50_000, 100_000
 	}
 	shrink()
@@ -77,10 +77,10 @@ func TestKeysMakeRoomAtTheCostOfWhoeverFloods(t *testing.T) {
 		f.Apply(&apply.Command{Actor: f.operator, DeleteTenant: &apply.DeleteTenant{Tenant: tenant}})
 	}
 	f.flood(quiet, 300, "no")
-	equal(t, "tenants with keys or answers", len(f.txn.Receipts.Queues)+len(f.txn.Receipts.Long.Queues), 1)
+	equal(t, "tenants with keys or answers", len(f.txn.Receipts().Queues)+len(f.txn.Receipts().Long.Queues), 1)
 	keys := 0
-	for i := range f.txn.Receipts.ByKey {
-		keys += f.txn.Receipts.ByKey[i].Versions.Len()
+	for i := range f.txn.Receipts().ByKey {
+		keys += f.txn.Receipts().ByKey[i].Versions.Len()
 	}
 	equal(t, "keys", keys, 1+120+300)
 }
@@ -89,7 +89,7 @@ func TestAKeyLastsThreeMinutesHoweverManyFollowIt(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	actor, start := f.tenantToken(f.tenant), model.Time(2e12)
 	send := func(key string, at model.Time) {
-		f.txn.Receipts.Recent.Least, f.txn.Receipts.Share = 100, 0
+		f.txn.Receipts().Recent.Least, f.txn.Receipts().Share = 100, 0
 		f.Apply(&apply.Command{At: at, Actor: actor, IdempotencyKey: key, Settle: &apply.Settle{Refusal: model.Refuse(model.CodeInvalid, "", "no")}})
 	}
 	const every = 20 // ms
@@ -98,23 +98,23 @@ func TestAKeyLastsThreeMinutesHoweverManyFollowIt(t *testing.T) {
 		if at == start+receipt.KeyLife/2 {
 			f.Live = reload(t, f.Live)
 		}
-		if oldest := max(start, at-receipt.KeyLife); f.txn.Receipts.LookUp(f.tenant, receipt.ScopedKey(f.Token(actor), fmt.Sprint(oldest))) == nil {
+		if oldest := max(start, at-receipt.KeyLife); f.txn.Receipts().LookUp(f.tenant, receipt.ScopedKey(f.Token(actor), fmt.Sprint(oldest))) == nil {
 			t.Fatalf("a key is forgotten after %d ms", at-oldest)
 		}
 	}
-	equal(t, "older keys are forgotten", f.txn.Receipts.Recent.Count <= int((receipt.KeyLife+receipt.KeyDateEvery)/every)+1, true)
+	equal(t, "older keys are forgotten", f.txn.Receipts().Recent.Count <= int((receipt.KeyLife+receipt.KeyDateEvery)/every)+1, true)
 }
 
 func TestAHugeRefusalOfAnEarlierReleaseIsNotCopiedAgain(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	key := receipt.ScopedKey(f.Token(f.operator), "key")
-	f.txn.Receipts.Add(id.Fleet, &receipt.Receipt{Version: f.StoredLedger.Next(), Key: key, Answer: cbor.ByteString(model.Marshal(model.Refuse(model.CodeInvalid, "", "%s", strings.Repeat("x", 1<<20))))})
+	f.txn.Receipts().Add(id.Fleet, &receipt.Receipt{Version: f.txn.Ledger().Next(), Key: key, Answer: cbor.ByteString(model.Marshal(model.Refuse(model.CodeInvalid, "", "%s", strings.Repeat("x", 1<<20))))})
 	equal(t, "the code", f.Apply(f.keyed(f.operator, "key", createVM(""))).Err.Code, model.CodeInvalid)
-	equal(t, "cut", len(f.txn.Receipts.LookUp(id.Fleet, key).Answer) < 2*model.MaxMessage, true)
+	equal(t, "cut", len(f.txn.Receipts().LookUp(id.Fleet, key).Answer) < 2*model.MaxMessage, true)
 }
 
 func (f *fixture) limitedToken() model.TokenID {
-	scope := model.Scope{Groups: []id.Group{f.StoredTenants.Get(f.tenant).DefaultGroup}}
+	scope := model.Scope{Groups: []id.Group{f.TenantEntry(f.tenant).DefaultGroup}}
 	return f.must(apply.Command{CreateToken: &apply.CreateToken{Role: model.RoleTenant, Tenant: f.tenant, Hash: model.HashToken("limited"), Scope: scope}}).Token
 }
 

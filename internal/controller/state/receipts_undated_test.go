@@ -12,7 +12,7 @@ import (
 // floodDated is flood for a client that dates its writes.
 func (f *fixture) floodDated(actor model.TokenID, n int) {
 	for range n {
-		now := f.StoredLedger.Version()
+		now := f.Ledger().Version()
 		f.Apply(&apply.Command{Actor: actor, IdempotencyKey: fmt.Sprint(now), SentAfter: &now, Settle: &apply.Settle{Refusal: model.Refuse(model.CodeInvalid, "", "no")}})
 	}
 }
@@ -21,7 +21,7 @@ func (f *fixture) tickKeys(n int) {
 	for range n {
 		f.wait(model.TickEvery)
 		for range 2 { // the second comes too soon to count
-			f.must(apply.Command{SetClock: &apply.SetClock{After: f.StoredClock.Set}})
+			f.must(apply.Command{SetClock: &apply.SetClock{After: f.txn.Settings().Clock.Set}})
 		}
 	}
 }
@@ -31,7 +31,7 @@ func TestAnUndatedKeyIsKeptForADayWhateverTheLoad(t *testing.T) {
 	token := f.tenantToken(f.tenant)
 	evict := func() {
 		f.Live = reload(t, f.Live)
-		f.txn.Receipts.Recent.Least, f.txn.Receipts.Recent.Most, f.txn.Receipts.Share, f.txn.Receipts.Budget = 300, 300, 50_000, 100_000
+		f.txn.Receipts().Recent.Least, f.txn.Receipts().Recent.Most, f.txn.Receipts().Share, f.txn.Receipts().Budget = 300, 300, 50_000, 100_000
 		f.floodDated(token, 5000)
 	}
 	create := f.keyed(token, "create", createVM(""))
@@ -49,14 +49,14 @@ func TestAnUndatedKeyIsKeptForADayWhateverTheLoad(t *testing.T) {
 
 func TestATenantWithNoRoomForUndatedKeysIsToldToDateThem(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.txn.Receipts.Undated.Room = receipt.UndatedRoom{Pool: 400, ForTenant: 2}
+	f.txn.Receipts().Undated.Room = receipt.UndatedRoom{Pool: 400, ForTenant: 2}
 	greedy, quiet := f.tenantToken(f.tenant), f.tenantToken(f.newTenant("quiet"))
 	f.flood(greedy, 1000, "no")
-	equal(t, "keys kept", f.txn.Receipts.Undated.Spare, 100)
+	equal(t, "keys kept", f.txn.Receipts().Undated.Spare, 100)
 
 	create := f.keyed(greedy, "create", createVM(""))
 	equal(t, "a further key", f.Apply(create).Err.Code, model.CodeOutdated)
-	create.SentAfter = new(f.StoredLedger.Version())
+	create.SentAfter = new(f.Ledger().Version())
 	equal(t, "the same with a date", f.Apply(create).Err, nil)
 	equal(t, "a neighbour's key", f.Apply(&apply.Command{Actor: quiet, IdempotencyKey: "k", Settle: &apply.Settle{Version: 1}}).Err, nil)
 }

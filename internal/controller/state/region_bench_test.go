@@ -45,7 +45,7 @@ func (f *fixture) applyRun(commands ...*apply.Command) {
 // toggleRules adds a rule for each of some tenants, and then removes it. Each step, and each confirmation, is a run of its own.
 func (f *fixture) toggleRules(tenants []id.Tenant) {
 	for _, edit := range []change.Edit{addRule("g0", allowAll), removeRule("g0", allowAll)} {
-		version := f.StoredLedger.Version()
+		version := f.Ledger().Version()
 		changes, advances := make([]*apply.Command, len(tenants)), make([]rollout.Advance, len(tenants))
 		for i, t := range tenants {
 			nonce := uint64(version) + uint64(i)

@@ -12,7 +12,7 @@ import (
 )
 
 func (f *fixture) cannotWrite(h id.Host) {
-	f.noteStore(h, vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: f.StoredRepository.Version, Problem: "refused", ReadOnly: true}})
+	f.noteStore(h, vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: f.Repository().Version, Problem: "refused", ReadOnly: true}})
 }
 
 func TestAHostThatCannotWriteSweepsOnlyIfNoneCan(t *testing.T) {
@@ -51,9 +51,9 @@ func TestNewKeysDoNotFailTheFirstSnapshot(t *testing.T) {
 	f, rekeyed := snapshotFixture(t), bucket
 	rekeyed.SecretKey = "another"
 	f.must(f.snapshotOfDB("a"))
-	mark := f.StoredRepository.Mark
+	mark := f.Repository().Mark
 	f.must(apply.Command{SetRepository: &apply.SetRepository{Location: rekeyed}})
-	equal(t, "the snapshot and the mark", fmt.Sprint(f.shot("a").State, f.StoredRepository.Mark), fmt.Sprint(model.SnapshotCreating, mark))
+	equal(t, "the snapshot and the mark", fmt.Sprint(f.shot("a").State, f.Repository().Mark), fmt.Sprint(model.SnapshotCreating, mark))
 }
 
 func TestASnapshotThatCannotBeReadIsInDoubtAndTheOperatorIsTold(t *testing.T) {
@@ -90,7 +90,7 @@ func TestAHostHasNoKeyToTheBucketAndRightsOnlyForItsWork(t *testing.T) {
 	f.must(f.snapshotOfDB("a"))
 	folder := f.shot("a").Ref().Series.Folder()
 	rights := func(h id.Host) string {
-		may := f.RepositoryRights(h, f.StoredHosts.Get(h).Key)
+		may := f.RepositoryRights(h, f.HostEntry(h).Key)
 		return strings.ReplaceAll(fmt.Sprintf("{%v %v}", may.Read, may.Write), folder, "SERIES")
 	}
 	const idle, none = "{[marks/] [marks/trial-]}", "{[] []}"

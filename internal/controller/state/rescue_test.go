@@ -24,7 +24,7 @@ func rescueFrom(name, image string) change.Edit {
 func (f *fixture) disksCounted() [2]int {
 	f.t.Helper()
 	counts := func(s *Live) [2]int {
-		return [2]int{s.StoredTenants.Get(f.tenant).Usage.DiskMiB, s.StoredHosts.Get(f.hostIDs[0]).ReservedMiB}
+		return [2]int{s.TenantEntry(f.tenant).Usage.DiskMiB, s.HostEntry(f.hostIDs[0]).ReservedMiB}
 	}
 	equal(f.t, "the counts in a snapshot", counts(reload(f.t, f.Live)), counts(f.Live))
 	return counts(f.Live)
@@ -97,7 +97,7 @@ func TestAColdDrainTakesARescueAlong(t *testing.T) {
 	f.madeRescue("db", imageMiB)
 	equal(t, "it may boot", f.spec("db").Rescue.Granted, true)
 	equal(t, "the counts", f.disksCounted(), [2]int{before[0], 0})
-	equal(t, "the target's room", f.StoredHosts.Get(to).ReservedMiB >= before[1], true)
+	equal(t, "the target's room", f.HostEntry(to).ReservedMiB >= before[1], true)
 }
 
 func TestWhatARescueRefuses(t *testing.T) {

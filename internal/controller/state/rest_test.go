@@ -28,7 +28,7 @@ func (f *fixture) wait(d time.Duration) {
 }
 
 func (f *fixture) joinWithNAT(h id.Host, a policy.Addr) {
-	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second, NAT: a}}})
+	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.Ledger().Host(h).Latest, Lease: time.Second, NAT: a}}})
 }
 
 // use offers lonePool's address to a new tenant or host, and takes it away again. It reports whether packets could have reached that.
@@ -36,7 +36,7 @@ func (f *fixture) use(p purpose) (used bool) {
 	if p == forNAT {
 		h := f.enrol(model.Size{CPUs: 1, MemoryMiB: 1})
 		f.joinWithNAT(h, lonePool.Addr)
-		used = f.StoredLedger.Host(h).Route().RestsFor == 0
+		used = f.Ledger().Host(h).Route().RestsFor == 0
 		if len(f.hostIDs)%2 == 0 {
 			f.joinWithNAT(h, 0)
 			f.expose(h) // It reports that it no longer has the address.
@@ -169,7 +169,7 @@ func TestASecondRestoreEndsNoPublicPoolsRest(t *testing.T) {
 func TestAnUpgradeInARestoresHoldRestsNoPoolOfItsBackup(t *testing.T) {
 	f := newFixture(t, 1, "192.0.2.0/30")
 	f.restoreClosed()
-	f.Network.PoolsAfter = 0 // as 0.4.0 leaves it
+	f.txn.Settings().Network.PoolsAfter = 0 // as 0.4.0 leaves it
 	f.must(apply.Command{Resume: &apply.Resume{Tenants: []id.Tenant{f.tenant}}})
 	f.rejoin()
 	f.change(createVM("public"))

@@ -32,7 +32,7 @@ func TestAHostThatWasOffAtTheBackupMayBeOnAgain(t *testing.T) {
 	f := newFixture(t, 2, "10.0.0.0/24")
 	f.must(apply.Command{DeclareHostOff: &apply.HostCommand{Host: f.hostIDs[0]}})
 	f.restoreClosed()
-	equal(t, "it may hold a lease", f.StoredLedger.MayHoldOldLease(f.StoredLedger.Host(f.hostIDs[0])), true)
+	equal(t, "it may hold a lease", f.Ledger().MayHoldOldLease(f.Ledger().Host(f.hostIDs[0])), true)
 }
 
 func TestARestoresReviewLeavesATokensMakerUnknown(t *testing.T) {
@@ -50,9 +50,9 @@ func TestAFirstNATAddressRestsJustAfterARestore(t *testing.T) {
 	f.restoreClosed()
 	f.rejoin()
 	for i, h := range f.hostIDs {
-		join := &rollout.Join{Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second, NAT: policy.Addr(192<<24 | 2<<8 | (1 + i))}
+		join := &rollout.Join{Host: h, Token: 1, After: f.Ledger().Host(h).Latest, Lease: time.Second, NAT: policy.Addr(192<<24 | 2<<8 | (1 + i))}
 		f.must(apply.Command{Rollout: &rollout.Command{Join: join}})
-		equal(t, "it rests", f.StoredLedger.Host(h).NATRestsFor != 0, i == 0)
+		equal(t, "it rests", f.Ledger().Host(h).NATRestsFor != 0, i == 0)
 		f.wait(store.LeastNATRest)
 	}
 }
@@ -76,7 +76,7 @@ func TestAnAddressThatABackupShowsAsTheHostsOwnDoesNotRest(t *testing.T) {
 			h := f.hostIDs[0]
 			joinAs := func(j join) {
 				f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{
-					Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second, Tunnel: policy.Endpoint{Addr: j.tunnel, Port: 1}, NAT: j.nat,
+					Host: h, Token: 1, After: f.Ledger().Host(h).Latest, Lease: time.Second, Tunnel: policy.Endpoint{Addr: j.tunnel, Port: 1}, NAT: j.nat,
 				}}})
 				equal(t, "its NAT address", f.NATOf(h), j.nat)
 			}
@@ -86,7 +86,7 @@ func TestAnAddressThatABackupShowsAsTheHostsOwnDoesNotRest(t *testing.T) {
 			for _, j := range c.joins {
 				joinAs(j)
 			}
-			equal(t, "it rests", f.StoredLedger.Host(h).NATRestsFor != 0, c.rests)
+			equal(t, "it rests", f.Ledger().Host(h).NATRestsFor != 0, c.rests)
 		})
 	}
 }

@@ -15,7 +15,7 @@ func TestNoBackupFromBeforeARestoreMatchesAHostAfterIt(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	restored := f.must(apply.Command{Restore: &apply.Restore{Epoch: 9}}).Version
 	f.must(apply.Command{Rollout: &rollout.Command{Resume: true}})
-	equal(t, "its addresses date from the new epoch", f.StoredHosts.Get(f.hostIDs[0]).UnboundAt > restored, true)
+	equal(t, "its addresses date from the new epoch", f.HostEntry(f.hostIDs[0]).UnboundAt > restored, true)
 }
 
 func TestAHostWhoseAddressesChangedInADoubtedVersionMatchesNoMemo(t *testing.T) {
@@ -33,7 +33,7 @@ func TestAHostWhoseAddressesChangedInADoubtedVersionMatchesNoMemo(t *testing.T) 
 		restored := f.must(apply.Command{Restore: &apply.Restore{Epoch: 9, AtLeast: 1000, Revision: revision.Current}}).Version
 		f.Doubt(from)
 		s := reload(t, f.Live)
-		equal(t, "it withholds if it "+what, s.StoredHosts.Get(f.hostIDs[0]).UnboundAt == restored, doubted.CreateGroup == nil)
-		equal(t, "only the doubted version is undone", s.StoredLedger.Undone(from) && !s.StoredLedger.Undone(committed), true)
+		equal(t, "it withholds if it "+what, s.HostEntry(f.hostIDs[0]).UnboundAt == restored, doubted.CreateGroup == nil)
+		equal(t, "only the doubted version is undone", s.Ledger().Undone(from) && !s.Ledger().Undone(committed), true)
 	}
 }

@@ -126,7 +126,7 @@ func TestAFloatingAddressThatMayHaveChangedHandsRestsAfterARestore(t *testing.T)
 func TestAFloatingAddressThatItsHostHasKeptNeedsNoRest(t *testing.T) {
 	f, a, _ := restoredWithFloating(t)
 	h := f.vm("web").Host
-	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second, KeptFloating: true}}})
+	f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.Ledger().Host(h).Latest, Lease: time.Second, KeptFloating: true}}})
 	f.rejoin()
 	equal(t, "web's address", f.vm("web").Floating, a)
 	f.change(change.Edit{Attach: &change.Attach{Addr: a, VM: model.VMRef{Name: "db"}}})
@@ -154,11 +154,11 @@ func TestOnlyTheLossOfAFloatingAddressDatesItsHost(t *testing.T) {
 	f.rejoin()
 	f.restFor(model.DefaultFloatingRest)
 	h := f.vm("db").Host
-	before := f.StoredHosts.Get(h).DetachedAt
+	before := f.HostEntry(h).DetachedAt
 	f.change(change.Edit{DeleteVM: &model.VMRef{Name: "db"}})
-	equal(t, "the date after a plain VM has left", f.StoredHosts.Get(h).DetachedAt, before)
+	equal(t, "the date after a plain VM has left", f.HostEntry(h).DetachedAt, before)
 	detached := f.change(change.Edit{Detach: &a}).Version
-	equal(t, "the date after a detachment", f.StoredHosts.Get(f.vm("web").Host).DetachedAt, detached)
+	equal(t, "the date after a detachment", f.HostEntry(f.vm("web").Host).DetachedAt, detached)
 }
 
 func TestATenantIsDeletedWhileItsFloatingAddressRests(t *testing.T) {
@@ -201,7 +201,7 @@ func TestAReviewLeavesThePastOfFloatingPoolsAlone(t *testing.T) {
 	f.rejoin()
 	resumed := f.must(apply.Command{Resume: &apply.Resume{Networks: []policy.Prefix{pool}}}).Version
 	for v, open := range map[id.Version]bool{added: true, resumed - 1: false, resumed: true} {
-		if then := f.Network.At(v).Public; len(then) != 1 || then[0].Open != open {
+		if then := f.txn.Settings().Network.At(v).Public; len(then) != 1 || then[0].Open != open {
 			t.Errorf("the pools at version %d are %+v", v, then)
 		}
 	}
@@ -212,9 +212,9 @@ func TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem(t *tes
 		f, a, _ := withFloating(t)
 		h, attached := f.vm("web").Host, f.FindFloating(a).Attached
 		f.must(apply.Command{Restore: &apply.Restore{Epoch: 8, Revision: revision.Current}})
-		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.StoredLedger.Host(h).Latest, Lease: time.Second, KeptFloating: kept}}})
+		f.must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.Ledger().Host(h).Latest, Lease: time.Second, KeptFloating: kept}}})
 		f.rejoin()
-		equal(t, "the hold goes on", f.StoredLedger.Restoring(), false)
-		equal(t, "the date is the backup's", f.StoredHosts.Get(h).FloatingAt == attached, kept)
+		equal(t, "the hold goes on", f.Ledger().Restoring(), false)
+		equal(t, "the date is the backup's", f.HostEntry(h).FloatingAt == attached, kept)
 	}
 }

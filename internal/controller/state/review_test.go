@@ -17,7 +17,7 @@ import (
 // restoreClosed restores as `palisade restore` does by default, and goes on with the token that this makes.
 func (f *fixture) restoreClosed() {
 	secret := model.HashToken(fmt.Sprint("restorer", f.now))
-	f.operator = f.must(apply.Command{Restore: &apply.Restore{Epoch: f.StoredLedger.Epoch() + 1, OperatorToken: secret, Revision: revision.Current}}).Token
+	f.operator = f.must(apply.Command{Restore: &apply.Restore{Epoch: f.Ledger().Epoch() + 1, OperatorToken: secret, Revision: revision.Current}}).Token
 	f.must(apply.Command{Suspend: &apply.Suspend{Spared: secret}})
 	f.Live = reload(f.t, f.Live)
 }
@@ -33,7 +33,7 @@ func (f *fixture) rejoin() {
 }
 
 func (f *fixture) groupsWithRulesAtHosts() (n int) {
-	for range f.StoredLedger.Table(f.tenant).Groups() {
+	for range f.Ledger().Table(f.tenant).Groups() {
 		n++
 	}
 	return n
@@ -52,7 +52,7 @@ func TestARestoreReopensNothingUntilTheOperatorSaysSo(t *testing.T) {
 
 	equal(t, "what is suspended", f.Unreviewed(), model.Unreviewed{Tenants: 1, Hosts: 2, Tokens: 3, Networks: 2})
 	opened := func() string {
-		network, _ := f.StoredLedger.Network()
+		network, _ := f.Ledger().Network()
 		return model.Joined(network.Outside.Opened)
 	}
 	equal(t, "the networks that hosts open", opened(), "")
@@ -104,7 +104,7 @@ func TestResumingATenantLiftsNoQuarantine(t *testing.T) {
 func (f *fixture) importedToken(name string, tenant id.Tenant) model.TokenID {
 	made := f.must(apply.Command{CreateToken: &apply.CreateToken{Name: name, Role: model.RoleTenant, Tenant: tenant, Hash: model.HashToken(name)}}).Token
 	f.txn.MarkToken(f.Token(made), func(t *model.Token) { t.MakerUnknown = true })
-	f.txn.Frozen = nil
+	f.txn.Begin()
 	return made
 }
 

@@ -37,7 +37,7 @@ func TestLinksAndSessionsEnd(t *testing.T) {
 		equal(t, "a further link is made", step(linkEnd, apply.SessionStep{Link: link}) == nil, true)
 	}
 	equal(t, "the oldest session works", s.Authenticate(session, linkEnd) != nil, false)
-	equal(t, "indexed secrets", s.TokenHashes.Len(), 1+model.MaxSessions)
+	equal(t, "indexed secrets", lenOf(s.View, "tokenHashes"), 1+model.MaxSessions)
 
 	equal(t, "the newest link works", s.AuthenticateLink(link, linkEnd) != nil, true)
 	run(&apply.Command{Restore: &apply.Restore{Epoch: 2}})

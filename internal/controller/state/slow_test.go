@@ -17,7 +17,7 @@ func TestSlowHostsOutlastASnapshotButNotTheirRemoval(t *testing.T) {
 	f.must(apply.Command{SlowHosts: late(time.Second)})
 	f.Live = reload(t, f.Live)
 	f.change(createVMs("v", 4))
-	equal(t, "VMs on the slow host", f.StoredHosts.Get(f.hostIDs[0]).VMs, 0)
+	equal(t, "VMs on the slow host", f.HostEntry(f.hostIDs[0]).VMs, 0)
 	equal(t, "a like delay is news", f.SlowHostsChange(late(1200*time.Millisecond)), false)
 	equal(t, "twice the delay is news", f.SlowHostsChange(late(2*time.Second)), true)
 	f.must(apply.Command{RemoveHost: &apply.HostCommand{Host: f.hostIDs[0]}})

@@ -15,11 +15,11 @@ import (
 // beginChore waits for the only chore, and returns how long that took, and its host's work.
 func (f *fixture) beginChore() (rest time.Duration, _ id.Host, _ vm.SnapshotWork) {
 	f.t.Helper()
-	c := f.Snapshots.Chores.All.Values()[0]
+	c := f.AllChores()[0]
 	equal(f.t, "whether it is due early", f.ChoresDue(c.Due-1), false)
 	rest, f.now = c.Due.Sub(f.now), max(f.now, c.Due)
 	f.must(apply.Command{BeginChores: &struct{}{}})
-	h := f.Snapshots.Chores.All.Values()[0].Host
+	h := f.AllChores()[0].Host
 	equal(f.t, "the orders when loaded", fmt.Sprint(reload(f.t, f.Live).Assignment(h).Snapshots), fmt.Sprint(f.Assignment(h).Snapshots))
 	return rest, h, f.Assignment(h).Snapshots
 }
@@ -29,7 +29,7 @@ func (f *fixture) endChoreAt(h id.Host, job vm.SnapshotJob, failure string) {
 }
 
 func (f *fixture) keyRights(h id.Host) map[vm.Series]vm.KeyRights {
-	return f.RepositoryRights(h, f.StoredHosts.Get(h).Key).Keys
+	return f.RepositoryRights(h, f.HostEntry(h).Key).Keys
 }
 
 func TestASeriesThatMayGetALateWriteIsSweptDailyForGood(t *testing.T) {
@@ -41,7 +41,7 @@ func TestASeriesThatMayGetALateWriteIsSweptDailyForGood(t *testing.T) {
 	for chores, name := range []string{"settled", "doubtful"} {
 		f.must(f.deletion(name))
 		f.ends(f.shot(name), "")
-		equal(t, "the chores", f.Snapshots.Chores.All.Len(), chores)
+		equal(t, "the chores", len(f.AllChores()), chores)
 	}
 	var rest time.Duration
 	var last vm.SnapshotJob
@@ -61,7 +61,7 @@ func TestASeriesThatMayGetALateWriteIsSweptDailyForGood(t *testing.T) {
 	_, second, work := f.beginChore()
 	equal(t, "another host takes over", second != first && len(work.Orders) == 1, true)
 	f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: second}})
-	equal(t, "the chores at a revoked host", f.Snapshots.Chores.InHand.Len(), 0)
+	equal(t, "the chores at a revoked host", len(f.HostsWithChores()), 0)
 }
 
 func TestATenantCannotGrowTheChoresWithoutEnd(t *testing.T) {
@@ -69,11 +69,11 @@ func TestATenantCannotGrowTheChoresWithoutEnd(t *testing.T) {
 	for i := range model.MaxLastingChores {
 		f.txn.StoreChore(model.Diff[model.Chore]{After: &model.Chore{Series: vm.Series{Tenant: f.tenant, First: id.Snapshot(i + 1)}, Lasting: true, Rounds: 1}})
 	}
-	f.txn.Frozen = nil
+	f.txn.Begin()
 	s := f.takeSnapshot("a")
 	f.must(f.deletion("a"))
 	f.ends(f.shot("a"), "")
-	equal(t, "the chores", f.Snapshots.Chores.All.Len(), model.MaxLastingChores)
+	equal(t, "the chores", len(f.AllChores()), model.MaxLastingChores)
 	equal(t, "the newest is among them", f.ChoreFor(s).Before != nil, true)
 }
 
@@ -94,7 +94,7 @@ func TestAHostGetsOnlyTheKeysOfItsPresentWork(t *testing.T) {
 	f.change(change.Edit{DeleteVM: &model.VMRef{Name: "clone"}})
 
 	f.must(f.deletion("b"))
-	equal(t, "a sweeper's", f.keyRights(own)[series], vm.KeyRights{Tables: f.StoredLedger.Version()})
+	equal(t, "a sweeper's", f.keyRights(own)[series], vm.KeyRights{Tables: f.Ledger().Version()})
 	f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: own}})
 	equal(t, "a revoked host's", len(f.keyRights(own)), 0)
 }
@@ -105,7 +105,7 @@ func TestAnOldSeriesIsEncryptedUntilAHostHasSucceeded(t *testing.T) {
 	f.must(f.snapshotOfDB("in-hand"))
 	inHand := f.shot("in-hand")
 	f.txn.EncryptOldSnapshots()
-	f.txn.Frozen = nil
+	f.txn.Begin()
 	f.ends(inHand, "")
 	for left, failure := range []string{"the repository is full", ""} {
 		f.takeSnapshot(fmt.Sprint("new-", left))
@@ -117,14 +117,14 @@ func TestAnOldSeriesIsEncryptedUntilAHostHasSucceeded(t *testing.T) {
 		plain, failed := f.PlainSeries()
 		equal(t, "what is left", fmt.Sprint(plain, failed != nil), fmt.Sprint(1-left, failure != ""))
 	}
-	equal(t, "the chores", f.Snapshots.Chores.All.Len(), 0)
+	equal(t, "the chores", len(f.AllChores()), 0)
 }
 
 func TestASnapshotThatIsDeletedWhileItsSeriesIsEncryptedHoldsNothingUp(t *testing.T) {
 	f := snapshotFixture(t)
 	deleted, damaged := f.takeSnapshot("deleted"), f.takeSnapshot("damaged")
 	f.txn.EncryptOldSnapshots()
-	f.txn.Frozen = nil
+	f.txn.Begin()
 	for _, missed := range []*model.DiskSnapshot{deleted, damaged} {
 		_, h, work := f.beginChore()
 		if missed == deleted {

@@ -20,12 +20,12 @@ func snapshotFixture(t *testing.T) *fixture {
 	f.runGuest("db")
 	f.addGuestHost(1000)
 	f.must(apply.Command{SetRepository: &apply.SetRepository{Location: bucket}})
-	f.findsRepository(f.StoredRepository.Marker, "")
+	f.findsRepository(f.Repository().Marker, "")
 	return f
 }
 
 func (f *fixture) findsRepository(h id.Host, problem string) {
-	f.noteStore(h, vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: f.StoredRepository.Version, Problem: problem}})
+	f.noteStore(h, vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: f.Repository().Version, Problem: problem}})
 }
 
 func (f *fixture) snapshotOfDB(name string) apply.Command {
@@ -40,7 +40,7 @@ func (f *fixture) deletion(name string) apply.Command {
 func (f *fixture) shot(name string) *model.DiskSnapshot {
 	f.t.Helper()
 	loaded := reload(f.t, f.Live)
-	equal(f.t, "the usage when loaded", loaded.StoredTenants.Get(f.tenant).Usage, f.StoredTenants.Get(f.tenant).Usage)
+	equal(f.t, "the usage when loaded", loaded.TenantEntry(f.tenant).Usage, f.TenantEntry(f.tenant).Usage)
 	for _, h := range f.hostIDs {
 		equal(f.t, "the orders when loaded", fmt.Sprint(loaded.Assignment(h).Snapshots), fmt.Sprint(f.Assignment(h).Snapshots))
 	}
@@ -74,14 +74,14 @@ func TestASnapshotCountsForItsDiskAndThenForItsData(t *testing.T) {
 	}
 	quota(2, imageMiB+9)
 	f.must(f.snapshotOfDB("a"))
-	equal(t, "the charge", f.StoredTenants.Get(f.tenant).Usage.SnapshotMiB, imageMiB)
+	equal(t, "the charge", f.TenantEntry(f.tenant).Usage.SnapshotMiB, imageMiB)
 	f.ends(f.shot("a"), "")
 	f.refused(f.snapshotOfDB("b"), model.CodeQuota, "10 MiB of snapshots")
 	quota(1, 1000)
 	f.refused(f.snapshotOfDB("b"), model.CodeQuota, "quota is 1")
 	f.must(f.deletion("A"))
 	f.ends(f.shot("a"), "")
-	equal(t, "the usage", f.StoredTenants.Get(f.tenant).Usage.Snapshots+f.StoredTenants.Get(f.tenant).Usage.SnapshotMiB, 0)
+	equal(t, "the usage", f.TenantEntry(f.tenant).Usage.Snapshots+f.TenantEntry(f.tenant).Usage.SnapshotMiB, 0)
 }
 
 func TestARetryReplacesAFailedSnapshot(t *testing.T) {
@@ -93,9 +93,9 @@ func TestARetryReplacesAFailedSnapshot(t *testing.T) {
 	equal(t, "its state", fmt.Sprint(f.shot("a").State, ": ", f.shot("a").Problem), "failed: the repository is full")
 	swept := f.shot("a")
 	equal(t, "the new one is another", f.takeSnapshot("a").ID != failed.ID, true)
-	equal(t, "the failed one", f.Snapshots.All.Get(failed.ID).State, model.SnapshotDeleting)
+	equal(t, "the failed one", f.FindSnapshot(failed.ID).State, model.SnapshotDeleting)
 	f.ends(swept, "the repository was down before the deletion")
-	equal(t, "its trouble", f.Snapshots.All.Get(failed.ID).Trouble(), "")
+	equal(t, "its trouble", f.FindSnapshot(failed.ID).Trouble(), "")
 	f.refused(f.snapshotOfDB("A"), model.CodeNameTaken)
 }
 
@@ -186,7 +186,7 @@ func TestAnAcceptedRepositoryPutsEverySnapshotInDoubt(t *testing.T) {
 	f.must(apply.Command{SetRepository: &apply.SetRepository{Location: bucket}})
 	equal(t, "its problem after new keys", f.shot("a").Problem, "")
 	f.must(apply.Command{SetRepository: &apply.SetRepository{Location: bucket, Accept: true}})
-	f.findsRepository(f.StoredRepository.Marker, "")
+	f.findsRepository(f.Repository().Marker, "")
 	equal(t, "its problem", f.shot("a").Problem, apply.MaybeLost)
 	equal(t, "the next one's parent", f.takeSnapshot("b").Parent, 0)
 	f.change(createFrom("twin", "a"))
@@ -230,27 +230,27 @@ func TestADeletedTenantsSnapshotsAreSweptByAnyHost(t *testing.T) {
 	f.lose(f.hostIDs[1])
 	f.must(apply.Command{DeleteTenant: &apply.DeleteTenant{Tenant: f.tenant}})
 	f.Live = reload(t, f.Live)
-	equal(t, "its trouble", f.Snapshots.All.Get(a.ID).Trouble(), "no host reaches the snapshot repository")
+	equal(t, "its trouble", f.FindSnapshot(a.ID).Trouble(), "no host reaches the snapshot repository")
 	f.join(f.hostIDs[1])
 	equal(t, "the orders", len(f.Assignment(f.hostIDs[1]).Snapshots.Orders), 1)
-	f.ends(f.Snapshots.All.Get(a.ID), "")
-	equal(t, "the records", f.Snapshots.All.Len(), 0)
+	f.ends(f.FindSnapshot(a.ID), "")
+	equal(t, "the records", len(f.AllSnapshots()), 0)
 }
 
 func TestOneHostMarksTheRepositoryAndNoneDoesWhileItHoldsSnapshots(t *testing.T) {
 	f := snapshotFixture(t)
 	move := func(to string, accept bool) model.Repository {
 		f.must(apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: to}, Accept: accept}})
-		return f.StoredRepository
+		return f.Repository()
 	}
 	first := move("/mnt/a/", false)
 	equal(t, "the other host is told", f.Assignment(f.hostIDs[1]).Snapshots.Repository, vm.Repository{})
 	f.lose(first.Marker)
-	equal(t, "another host puts another mark", f.StoredRepository.Marker == f.hostIDs[1] && f.StoredRepository.Mark != first.Mark, true)
+	equal(t, "another host puts another mark", f.txn.Settings().Repository.Marker == f.hostIDs[1] && f.Repository().Mark != first.Mark, true)
 	f.findsRepository(f.hostIDs[1], "")
 	f.join(first.Marker)
 	f.takeSnapshot("a")
-	mark := f.StoredRepository.Mark
+	mark := f.Repository().Mark
 	equal(t, "the mark of a new place", move("/mnt/b", false).Mark, mark)
 	equal(t, "it is marked anew once it is accepted", move("/mnt/b", true).Marked, false)
 }
@@ -264,9 +264,9 @@ func TestNoSnapshotGoesToAFolderThatOnlyItsMarkerHas(t *testing.T) {
 	}
 	name("it lacks the mark")
 	f.refused(f.snapshotOfDB("a"), model.CodeConflict, "do not share")
-	unshared := f.StoredRepository.Mark
+	unshared := f.Repository().Mark
 	name("")
-	equal(t, "the mark beneath the mount counts", f.StoredRepository.Mark == unshared, false)
+	equal(t, "the mark beneath the mount counts", f.txn.Settings().Repository.Mark == unshared, false)
 	f.findsRepository(f.hostIDs[1], "it lacks the mark")
 	f.takeSnapshot("a")
 }
@@ -324,7 +324,7 @@ func TestADeletionWaitsForACutOffHostThatMayStillWrite(t *testing.T) {
 				equal(t, "its trouble", f.shot("a").Trouble(), "")
 				equal(t, "the sweeper's orders", len(f.Assignment(f.hostIDs[c.sweeper]).Snapshots.Orders), 1)
 				f.ends(f.shot("a"), "")
-				equal(t, "the records", f.Snapshots.All.Len(), 0)
+				equal(t, "the records", len(f.AllSnapshots()), 0)
 			})
 		}
 	}
@@ -386,10 +386,10 @@ func TestTheLateReportOfACaptureIsNotTakenForItsSweep(t *testing.T) {
 	taking := f.shot("a")
 	f.must(f.deletion("a"))
 	f.ends(taking, "")
-	awaiting := f.Snapshots.All.Get(taking.ID)
+	awaiting := f.FindSnapshot(taking.ID)
 	if awaiting == nil {
 		t.Fatal("the snapshot is forgotten before its sweep")
 	}
 	f.ends(awaiting, "")
-	equal(t, "whether it is listed after its sweep", f.Snapshots.All.Get(taking.ID) != nil, false)
+	equal(t, "whether it is listed after its sweep", f.FindSnapshot(taking.ID) != nil, false)
 }

@@ -168,7 +168,7 @@ func checkBounds(t *testing.T, s *Live) (bounded int) {
 		status, _ := s.Status(v)
 		down[status]++
 		for _, h := range slices.DeleteFunc([]id.Host{v.Host, v.Transfer.To}, func(h id.Host) bool { return h == 0 }) {
-			zone := s.StoredHosts.Get(h).Zone
+			zone := s.HostEntry(h).Zone
 			seats += model.CountTrue(v.Spread.Group != "")
 			equal(t, "a VM is in its zone", v.Zone == "" || v.Zone == zone, true)
 			for _, other := range vms {
@@ -180,7 +180,7 @@ func checkBounds(t *testing.T, s *Live) (bounded int) {
 			}
 		}
 	}
-	for groups := range s.Spreads.Values() {
+	for groups := range new(s.Spreads()).Values() {
 		for _, g := range groups.All() {
 			members, seats = members-g.VMs, seats-g.Seats.Len()
 		}
@@ -194,7 +194,7 @@ func checkBounds(t *testing.T, s *Live) (bounded int) {
 func checkChoice(t *testing.T, s *Live, v *model.VM) {
 	t.Helper()
 	var best store.Slot
-	for h := range s.StoredHosts.Values() {
+	for h := range s.EachHost() {
 		suits := h.Open() && h.Kind != vm.Guests && h.Used.Plus(v.Size).Within(h.Capacity) && (v.Zone == "" || v.Zone == h.Zone)
 		if slot := store.SlotOf(&h.Host); suits && (best.Host == 0 || slot.Before(&best)) {
 			best = slot

@@ -107,7 +107,7 @@ func TestALargeTenantIsSweptInStepsThatItsWriteWaitsFor(t *testing.T) {
 	forced := f.change(change.Edit{SuspendTenant: new(change.SuspendTenant), Force: true})
 	obey()
 	equal(t, "both wait for the rest", waits(suspended) && waits(forced), true)
-	last := f.StoredTenants.Get(f.tenant).PowerSweep.Left[0]
+	last := f.TenantEntry(f.tenant).PowerSweep.Left[0]
 	step()
 	equal(t, "and then for their hosts", waits(suspended) && waits(forced), true)
 	equal(t, "their power is cut", f.FindVM(last).Force, true)

@@ -51,12 +51,12 @@ func TestALargeTenantIsDeletedInSteps(t *testing.T) {
 		f.must(apply.Command{PowerSweep: f.NextPowerSweep(0)})
 		equal(t, "VMs left", f.VMCount(), left)
 	}
-	equal(t, "tenants and sweeps left", f.StoredTenants.Len()+f.PowerSweeps.Len(), 0)
+	equal(t, "tenants and sweeps left", f.TenantCount()+lenOf(f.View, "powerSweeps"), 0)
 	f.Live = reload(t, f.Live)
 	waits("for the hosts", true, first, again)
 	f.clear(f.tenant)
 	waits("at the end", false, first, again)
-	equal(t, "debts and operations left", f.Operations.Debt.Len()+f.Operations.All.Len(), 0)
+	equal(t, "debts and operations left", lenOf(f.View, "operations.debts")+lenOf(f.View, "operations.all"), 0)
 }
 
 func BenchmarkDeleteTheLargestTenant(b *testing.B) {

@@ -16,8 +16,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/save"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -31,7 +31,7 @@ import (
 
 // shownKind is one kind of stored record.
 type shownKind struct {
-	part  string // its field in a snapshot
+	part  string // its name in store.Kinds, or its field of the settings
 	zero  any
 	quiet string // the fields that are bookkeeping, or what hosts have observed
 	// show returns all that the trail would store of a record that is created.
@@ -70,49 +70,49 @@ var shownKinds = []shownKind{
 			return []any{recordOf(s, nil, []model.Diff[model.VM]{{After: v}}).VMs[0]}
 		},
 		func(s *store.View) []*model.VM { return slices.Collect(s.AllVMs()) }, func(v *model.VM) any { return v.ID }),
-	kindOf("Groups", "Tenant Created Version RuleDescriptions Ends", // descriptions and ends show only beside their rules
+	kindOf("groups", "Tenant Created Version RuleDescriptions Ends", // descriptions and ends show only beside their rules
 		func(s *store.View, g *model.Group) any {
 			return recordOf(s, []model.Diff[model.Group]{{After: g}}, nil).Groups[0]
 		},
 		allGroups, func(g *model.Group) any { return g.ID }),
-	kindOf("Blocks", "Grace Owed Extends", func(_ *store.View, b *model.Block) any { return model.BlockChange{After: new(b.Shown())} },
+	kindOf("blocks", "Grace Owed Extends", func(_ *store.View, b *model.Block) any { return model.BlockChange{After: new(b.Shown())} },
 		func(s *store.View) (all []*model.Block) {
-			for _, t := range store.ByKey(&s.StoredTenants) {
-				all = slices.AppendSeq(all, t.Blocks.All())
+			for _, t := range s.AllTenants() {
+				all = slices.AppendSeq(all, t.Blocks())
 			}
 			return all
 		}, func(b *model.Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
-	kindOf("Floating", "Tenant Taken Attached Detached Doubted", func(_ *store.View, f *model.Floating) any { return []any{f.Addr, f.Returns} },
-		func(s *store.View) []*model.Floating { return store.ByKey(&s.Floating) }, func(f *model.Floating) any { return f.Addr }),
-	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
+	kindOf("floating addresses", "Tenant Taken Attached Detached Doubted", func(_ *store.View, f *model.Floating) any { return []any{f.Addr, f.Returns} },
+		func(s *store.View) []*model.Floating { return s.AllFloating() }, func(f *model.Floating) any { return f.Addr }),
+	kindOf("tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
 		func(_ *store.View, t *model.Tenant) any { return []any{t.ID, t.Name, t.Values(), t.Quarantines} },
 		func(s *store.View) []*model.Tenant {
-			return each(store.ByKey(&s.StoredTenants), func(t *store.TenantEntry) *model.Tenant { return &t.Tenant })
+			return each(s.AllTenants(), func(t *store.TenantEntry) *model.Tenant { return &t.Tenant })
 		}, func(t *model.Tenant) any { return t.ID }),
-	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
+	kindOf("hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
 		func(_ *store.View, h *model.Host) any { return []any{h.ID, h.Name, h.Values()} },
 		func(s *store.View) []*model.Host {
-			return each(store.ByKey(&s.StoredHosts), func(h *store.HostEntry) *model.Host { return &h.Host })
+			return each(s.AllHosts(), func(h *store.HostEntry) *model.Host { return &h.Host })
 		}, func(h *model.Host) any { return h.ID }),
-	kindOf("Tokens", "Maker Tenant Hash Created", func(_ *store.View, t *model.Token) any { return []any{t.ID, t.Name, t.Values(nil)} },
-		func(s *store.View) []*model.Token { return store.ByKey(&s.StoredTokens) }, func(t *model.Token) any { return t.ID }),
-	kindOf("Images", "DiskMiB FileMiB",
+	kindOf("tokens", "Maker Tenant Hash Created", func(_ *store.View, t *model.Token) any { return []any{t.ID, t.Name, t.Values(nil)} },
+		func(s *store.View) []*model.Token { return s.AllTokens() }, func(t *model.Token) any { return t.ID }),
+	kindOf("images", "DiskMiB FileMiB",
 		func(_ *store.View, i *model.Image) any {
 			served := *i
 			served.URL = fmt.Sprintf("https://%x", i.URL) // only the server shows
 			return []any{i.Name, served.Values()}
 		},
-		func(s *store.View) []*model.Image { return s.StoredImages.Values() }, func(i *model.Image) any { return i.Name }),
-	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect Damaged Writing",
+		func(s *store.View) []*model.Image { return s.AllImages() }, func(i *model.Image) any { return i.Name }),
+	kindOf("snapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect Damaged Writing",
 		func(_ *store.View, s *model.DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
-		func(s *store.View) []*model.DiskSnapshot { return s.Snapshots.All.Values() }, func(s *model.DiskSnapshot) any { return s.ID }),
+		func(s *store.View) []*model.DiskSnapshot { return s.AllSnapshots() }, func(s *model.DiskSnapshot) any { return s.ID }),
 	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *store.View, r *model.Repository) any { return r.Values() },
-		func(s *store.View) []*model.Repository { return []*model.Repository{new(s.StoredRepository)} }, func(*model.Repository) any { return "snapshots" }),
+		func(s *store.View) []*model.Repository { return []*model.Repository{new(s.Repository())} }, func(*model.Repository) any { return "snapshots" }),
 	kindOf("DefaultLimits", "", func(_ *store.View, l *vm.Limits) any { return model.Values{}.Limits(*l) },
-		func(s *store.View) []*vm.Limits { return []*vm.Limits{new(s.StoredLimits)} }, func(*vm.Limits) any { return "default" }),
+		func(s *store.View) []*vm.Limits { return []*vm.Limits{new(s.OperatorLimits())} }, func(*vm.Limits) any { return "default" }),
 	kindOf("APICertificate", "Chain Key NotBefore", func(_ *store.View, c *model.APICertificate) any { return c.Values() },
 		func(s *store.View) []*model.APICertificate {
-			return slices.DeleteFunc([]*model.APICertificate{s.StoredCertificate}, func(c *model.APICertificate) bool { return c == nil })
+			return slices.DeleteFunc([]*model.APICertificate{s.APICertificate()}, func(c *model.APICertificate) bool { return c == nil })
 		}, func(*model.APICertificate) any { return "api" }),
 	kindOf("Controllers", "Node", func(_ *store.View, c *model.Controller) any { return []any{c.Name, c.Values()} },
 		(*store.View).Controllers, func(c *model.Controller) any { return c.Name }),
@@ -128,13 +128,14 @@ var shownKinds = []shownKind{
 }
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
-	const noEffects = "Header Layout End Ledger Requests Receipts RecentReceipts UndatedReceipts Clock KeyTicks KeyDates LongAnswers Audit Operations Debts Disks Chores format1Part " +
-		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure Results Fingerprints Revision"
-	for _, stored := range []reflect.Type{reflect.TypeFor[save.Part](), reflect.TypeFor[save.Header]()} {
-		for field := range stored.Fields() {
-			if !slices.Contains(strings.Fields(noEffects), field.Name) && !slices.ContainsFunc(shownKinds, func(k shownKind) bool { return k.part == field.Name }) {
-				t.Errorf("a snapshot's %s are in neither shownKinds nor noEffects", field.Name)
-			}
+	noEffects := []string{
+		"settings", "disks", "chores", "retired secrets", "followers", "awaited records", "operations", "debts",
+		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "ForgottenFailure",
+	}
+	settings := each(fingerprint.Fields(reflect.TypeFor[model.Settings]()), func(f fingerprint.Field) string { return f.Name })
+	for _, stored := range append(each(store.Kinds, store.Kind.Name), settings...) {
+		if !slices.Contains(noEffects, stored) && !slices.ContainsFunc(shownKinds, func(k shownKind) bool { return k.part == stored }) {
+			t.Errorf("a snapshot's %s are in neither shownKinds nor noEffects", stored)
 		}
 	}
 }
@@ -182,8 +183,8 @@ func watchTrail(t testing.TB, s *Live, c *apply.Command) func([]model.Record) {
 		return func([]model.Record) {}
 	}
 	small := func() bool {
-		return s.VMCount()+s.RuleCount+s.Counts().Groups+s.StoredTokens.Len()+s.StoredHosts.Len()+s.StoredTenants.Len() <= 100 &&
-			!slices.ContainsFunc(store.ByKey(&s.StoredTenants), func(t *store.TenantEntry) bool { return t.Usage.Blocks+t.Usage.OperatorBlocks > 100 })
+		return s.VMCount()+s.Counts().Rules+s.Counts().Groups+lenOf(s.View, "tokens")+s.HostCount()+s.TenantCount() <= 100 &&
+			!slices.ContainsFunc(s.AllTenants(), func(t *store.TenantEntry) bool { return t.Usage.Blocks+t.Usage.OperatorBlocks > 100 })
 	}
 	var before *store.View
 	if small() {

@@ -30,7 +30,7 @@ func (f *fixture) decided(by *model.Disk, left bool) {
 }
 
 func (f *fixture) bound(name string) [2]id.Host {
-	v := f.StoredLedger.Table(f.tenant).Newest(f.vm(name).Addr)
+	v := f.Ledger().Table(f.tenant).Newest(f.vm(name).Addr)
 	return [2]id.Host{v.Host, v.Second}
 }
 
@@ -189,7 +189,7 @@ func TestNoTenantStartsAVMOnAHostInMaintenance(t *testing.T) {
 	f.report(f.vm("db"), vm.Running, "")
 	equal(t, "its host, and the start", fmt.Sprint(f.vm("db").Host, f.outcome(started)), fmt.Sprint(to, "done"))
 	f.must(apply.Command{CordonHost: &apply.CordonHost{Host: from}})
-	equal(t, "its maintenance, once it is uncordoned", f.StoredHosts.Get(from).Maintenance, false)
+	equal(t, "its maintenance, once it is uncordoned", f.HostEntry(from).Maintenance, false)
 }
 
 func TestADeletionFailsAMoveButNoDrain(t *testing.T) {

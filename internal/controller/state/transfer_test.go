@@ -55,7 +55,7 @@ func (f *fixture) outcome(v id.Version) string {
 	loaded := reload(f.t, f.Live)
 	equal(f.t, "a snapshot's snapshot is the same", bytes.Equal(snapshot(f.t, loaded), snapshot(f.t, f.Live)), true)
 	for _, h := range f.hostIDs {
-		equal(f.t, "what a host has in use, in a snapshot", loaded.StoredHosts.Get(h).Used, f.StoredHosts.Get(h).Used)
+		equal(f.t, "what a host has in use, in a snapshot", loaded.HostEntry(h).Used, f.HostEntry(h).Used)
 		equal(f.t, "its transfers, in a snapshot", len(loaded.StagedAt(h)), len(f.StagedAt(h)))
 	}
 	switch op := f.Operation(id.Fleet, v); {
@@ -76,12 +76,12 @@ func (f *fixture) outcomeHas(v id.Version, want string) {
 
 func TestAMoveStopsCopiesSwitchesAndStarts(t *testing.T) {
 	f, from, to := moveFixture(t)
-	old, used := f.disk("db"), f.StoredHosts.Get(from).Used
+	old, used := f.disk("db"), f.HostEntry(from).Used
 	move := f.change(moveTo("db", 0)).Version
 	staged := f.staged("db")
 	source := f.Assignment(from)
-	equal(t, "who may read the disk", source.Disk(old.ID).Reader, f.StoredHosts.Get(to).Key)
-	equal(t, "what the target has reserved", f.StoredHosts.Get(to).Used, used)
+	equal(t, "who may read the disk", source.Disk(old.ID).Reader, f.HostEntry(to).Key)
+	equal(t, "what the target has reserved", f.HostEntry(to).Used, used)
 	for i, want := range []string{"running false false", "moving true false", "moving true true"} {
 		status, _ := f.Status(f.vm("db"))
 		equal(t, "its status, held off, frozen", fmt.Sprint(status, " ", f.spec("db").Stopped, f.order("db").Frozen), want)
@@ -91,7 +91,7 @@ func TestAMoveStopsCopiesSwitchesAndStarts(t *testing.T) {
 	}
 	equal(t, "its host, disk and power", fmt.Sprint(f.vm("db").Host, f.spec("db").Disk, f.spec("db").Stopped), fmt.Sprint(to, staged.ID, false))
 	equal(t, "the old disk", f.stateOf(old), vm.DiskDeleting)
-	equal(t, "what the hosts have in use", [...]model.Size{f.StoredHosts.Get(from).Used, f.StoredHosts.Get(to).Used}, [...]model.Size{{}, used})
+	equal(t, "what the hosts have in use", [...]model.Size{f.HostEntry(from).Used, f.HostEntry(to).Used}, [...]model.Size{{}, used})
 	f.clear(f.tenant)
 	equal(t, "the move before the start", f.outcome(move), "open")
 	f.report(f.vm("db"), vm.Running, "")
@@ -149,7 +149,7 @@ func TestWhateverEndsAMoveEarlyLeavesTheVMItsDisk(t *testing.T) {
 			equal(t, want+": its host, disk and power", fmt.Sprint(f.vm("db").Host, spec.Disk, spec.Stopped), fmt.Sprint(from, old.ID, false))
 			equal(t, "a guest that still runs is left alone", spec.Resumes || spec.Restored || steps == 0, true)
 			equal(t, "who may read its disk", told.Disk(old.ID).Reader, vm.HostKey{})
-			equal(t, "what the target has in use", fmt.Sprint(f.StoredHosts.Get(to).Used, f.StoredHosts.Get(to).ReservedMiB), fmt.Sprint(model.Size{}, 0))
+			equal(t, "what the target has in use", fmt.Sprint(f.HostEntry(to).Used, f.HostEntry(to).ReservedMiB), fmt.Sprint(model.Size{}, 0))
 		}
 	}
 }
@@ -206,7 +206,7 @@ func TestAMoveOutlastsTheLossOfEitherHost(t *testing.T) {
 		f.outcomeHas(move, "open: the host that")
 		again := f.change(moveTo("db", to)).Version
 		f.join(lost)
-		equal(t, "the target is told", f.StoredHosts.Get(to).Reassigned, f.StoredLedger.Version())
+		equal(t, "the target is told", f.HostEntry(to).Reassigned, f.Ledger().Version())
 		equal(t, "the same copy goes on", f.staged("db").ID, staged)
 		f.filled("db")
 		f.clear(f.tenant)
@@ -294,7 +294,7 @@ func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 	fits, byQuota := f.LargestImport(f.vm("db"))
 	f.refused(upload(fits+1), model.CodeNoCapacity)
 	equal(t, "the room bounds an upload", fits > 600 && !byQuota, true)
-	quotas := f.StoredTenants.Get(f.tenant).Quotas
+	quotas := f.TenantEntry(f.tenant).Quotas
 	quotas.DiskMiB = new(200)
 	f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}})
 	f.refused(upload(201), model.CodeQuota)
@@ -310,7 +310,7 @@ func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 	equal(t, "its disk while the guest may run", f.vm("db").Disk, old.ID)
 	f.report(f.vm("db"), vm.Stopped, "")
 	equal(t, "the old disk", f.stateOf(old), vm.DiskDeleting)
-	equal(t, "the tenant's usage", f.StoredTenants.Get(f.tenant).Usage.DiskMiB, 200)
+	equal(t, "the tenant's usage", f.TenantEntry(f.tenant).Usage.DiskMiB, 200)
 	f.report(f.vm("db"), vm.Stopped, "")
 	equal(t, "the import", f.outcome(imported), "done")
 }
@@ -330,7 +330,7 @@ func TestOnlyAnOperatorGivesAVMACopyOfAKeptDisk(t *testing.T) {
 	f.refused(importOf(f.vm("db").Disk), model.CodeConflict, "not a kept one")
 
 	f.must(importOf(stray))
-	equal(t, "its source", f.order("db").Key, f.StoredHosts.Get(other).Key)
+	equal(t, "its source", f.order("db").Key, f.HostEntry(other).Key)
 	moveSteps[1](f, "db")
 	moveSteps[2](f, "db")
 	equal(t, "its size, and the kept disk", fmt.Sprint(f.vm("db").DiskMiB, f.Disk(stray).State), fmt.Sprint(150, vm.DiskKept))
@@ -346,7 +346,7 @@ func TestAnImageTakesANewURLAndHostsHearOfItsRemoval(t *testing.T) {
 	moved := debian
 	moved.URL = "https://mirror.example/debian"
 	f.must(apply.Command{AddImage: &moved})
-	equal(t, "the URL, and whether the host is told", fmt.Sprint(f.spec("db").Image.URL, f.StoredHosts.Get(host).Reassigned), fmt.Sprint(moved.URL, f.StoredLedger.Version()))
+	equal(t, "the URL, and whether the host is told", fmt.Sprint(f.spec("db").Image.URL, f.HostEntry(host).Reassigned), fmt.Sprint(moved.URL, f.Ledger().Version()))
 	equal(t, "the size that was measured", f.Image("debian").DiskMiB, imageMiB)
 	moved.SHA256[0]++
 	f.refused(apply.Command{AddImage: &moved}, model.CodeNameTaken)

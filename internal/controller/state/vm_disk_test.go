@@ -75,7 +75,7 @@ func (f *fixture) stateOf(d *model.Disk) vm.DiskState {
 	f.t.Helper()
 	now, loaded := f.Disk(d.ID), reload(f.t, f.Live)
 	equal(f.t, "the record in a snapshot", fmt.Sprint(loaded.Disk(d.ID)), fmt.Sprint(now))
-	equal(f.t, "the room in a snapshot", loaded.StoredHosts.Get(d.Host).ReservedMiB, f.StoredHosts.Get(d.Host).ReservedMiB)
+	equal(f.t, "the room in a snapshot", loaded.HostEntry(d.Host).ReservedMiB, f.HostEntry(d.Host).ReservedMiB)
 	if now == nil {
 		return 0
 	}
@@ -83,7 +83,7 @@ func (f *fixture) stateOf(d *model.Disk) vm.DiskState {
 }
 
 func (f *fixture) restore() {
-	f.must(apply.Command{Restore: &apply.Restore{Epoch: f.StoredLedger.Epoch() + 1, Revision: revision.Current}})
+	f.must(apply.Command{Restore: &apply.Restore{Epoch: f.Ledger().Epoch() + 1, Revision: revision.Current}})
 	for _, h := range f.hostIDs {
 		f.join(h)
 	}
@@ -96,7 +96,7 @@ func TestARolledBackLogNamesNoDiskAgain(t *testing.T) {
 		history := *f
 		history.Live = reload(t, f.Live)
 		create := history.edits(createGuest("db"))
-		create.Request = model.RequestID{After: f.StoredLedger.Version(), Nonce: nonce + 1}
+		create.Request = model.RequestID{After: f.Ledger().Version(), Nonce: nonce + 1}
 		history.must(create)
 		specs = append(specs, history.spec("db"))
 	}
@@ -136,14 +136,14 @@ func TestADiskIsClaimedAndThenMade(t *testing.T) {
 	f := guestFixture(t)
 	f.change(createGuest("db"))
 	told := func() string {
-		equal(t, "the host is told", f.StoredHosts.Get(f.hostIDs[0]).Reassigned, f.StoredLedger.Version())
+		equal(t, "the host is told", f.HostEntry(f.hostIDs[0]).Reassigned, f.Ledger().Version())
 		d := f.Assignment(f.hostIDs[0]).Disks[0]
 		return fmt.Sprint(d.State, d.Unmeasured, d.SizeMiB, d.Generation)
 	}
 	equal(t, "new", told(), fmt.Sprint(vm.DiskNew, true, 0, 0))
 	f.claim("db")
 	equal(t, "claimed", told(), fmt.Sprint(vm.DiskClaimed, false, imageMiB, 0))
-	equal(t, "the tenant's usage", f.StoredTenants.Get(f.tenant).Usage.DiskMiB, imageMiB)
+	equal(t, "the tenant's usage", f.TenantEntry(f.tenant).Usage.DiskMiB, imageMiB)
 	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 3, SizeMiB: imageMiB})
 	equal(t, "made", told(), fmt.Sprint(vm.DiskReady, false, imageMiB, 3))
 	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 2, SizeMiB: imageMiB})
@@ -194,7 +194,7 @@ func TestAClaimIsJudgedOnceTheImagesSizeIsKnown(t *testing.T) {
 	roomy := f.addGuestHost(1000)
 	f.claim("db")
 	equal(t, "the host of a VM that proved too large for its first", f.vm("db").Host, roomy)
-	equal(t, "the room that it leaves reserved there", f.StoredHosts.Get(f.hostIDs[0]).ReservedMiB, 0)
+	equal(t, "the room that it leaves reserved there", f.HostEntry(f.hostIDs[0]).ReservedMiB, 0)
 }
 
 func TestSizeIsAResource(t *testing.T) {
@@ -206,7 +206,7 @@ func TestSizeIsAResource(t *testing.T) {
 	boot := f.vm("db").Boot
 	f.must(grow(500))
 	equal(t, "grown", fmt.Sprint(f.disk("db").SizeMiB, f.spec("db").DiskMiB, f.vm("db").Boot), fmt.Sprint(500, 500, boot))
-	h := f.StoredHosts.Get(f.hostIDs[0])
+	h := f.HostEntry(f.hostIDs[0])
 	equal(t, "reserved", fmt.Sprint(h.ReservedMiB, h.Used.MemoryMiB), fmt.Sprint(vm.LayerRoomMiB(500)+imageFileMiB, 512+vm.OverheadMiB(1, 512)))
 	f.refused(grow(499), model.CodeInvalid, "can only grow")
 	f.refused(grow(900), model.CodeNoCapacity, "disk")
@@ -219,9 +219,9 @@ func TestSizeIsAResource(t *testing.T) {
 	f.must(grow(1500)) // though the host now lacks memory
 	f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Patch: &apply.QuotaPatch{}, PatchDiskMiB: new(1600)}})
 	f.refused(grow(1601), model.CodeQuota, "MiB of disks")
-	equal(t, "the problem of an overcommitted store", f.StoredHosts.Get(h.ID).StoreProblem(), "")
+	equal(t, "the problem of an overcommitted store", f.HostEntry(h.ID).StoreProblem(), "")
 	f.must(apply.Command{UpdateHost: &apply.UpdateHost{Host: h.ID, DiskMiB: new(0)}})
-	equal(t, "a store that cannot keep its promises has a problem", f.StoredHosts.Get(h.ID).StoreProblem() != "", true)
+	equal(t, "a store that cannot keep its promises has a problem", f.HostEntry(h.ID).StoreProblem() != "", true)
 }
 
 func TestDisksOnOneImageReserveItsRoomOnce(t *testing.T) {
@@ -230,9 +230,9 @@ func TestDisksOnOneImageReserveItsRoomOnce(t *testing.T) {
 	f.must(apply.Command{UpdateHost: &apply.UpdateHost{Host: f.hostIDs[0], DiskMiB: new(both)}})
 	f.runGuest("a")
 	f.runGuest("b")
-	equal(t, "reserved", f.StoredHosts.Get(f.hostIDs[0]).ReservedMiB, both)
+	equal(t, "reserved", f.HostEntry(f.hostIDs[0]).ReservedMiB, both)
 	f.change(deleteVM("a"))
-	equal(t, "reserved for the one that is left", f.StoredHosts.Get(f.hostIDs[0]).ReservedMiB, both-vm.LayerRoomMiB(imageMiB))
+	equal(t, "reserved for the one that is left", f.HostEntry(f.hostIDs[0]).ReservedMiB, both-vm.LayerRoomMiB(imageMiB))
 }
 
 func TestADrainCountsAnImageOnceOnEachHostThatItComesTo(t *testing.T) {
@@ -245,7 +245,7 @@ func TestADrainCountsAnImageOnceOnEachHostThatItComesTo(t *testing.T) {
 	f.refused(apply.Command{DrainHost: &apply.DrainHost{Host: old}}, model.CodeNoCapacity)
 	f.must(apply.Command{UpdateHost: &apply.UpdateHost{Host: empty, DiskMiB: new(both)}})
 	f.must(apply.Command{DrainHost: &apply.DrainHost{Host: old}})
-	equal(t, "reserved", f.StoredHosts.Get(empty).ReservedMiB, both)
+	equal(t, "reserved", f.HostEntry(empty).ReservedMiB, both)
 }
 
 func TestPlacementObeysAHostsKind(t *testing.T) {
@@ -280,7 +280,7 @@ func TestAnOrderToDeleteADiskLastsUntilItIsCarriedOut(t *testing.T) {
 		f.reportDisk(d, vm.DiskStatus{Condition: vm.DiskPresent}) // a late report
 		equal(t, "after its own host's", f.stateOf(d), 0)
 	}
-	equal(t, "room left reserved", f.StoredHosts.Get(last.Host).ReservedMiB+f.StoredHosts.Get(other).ReservedMiB, 0)
+	equal(t, "room left reserved", f.HostEntry(last.Host).ReservedMiB+f.HostEntry(other).ReservedMiB, 0)
 }
 
 func TestADiskThatIsDiscardedOnAnAbsentHostIsKept(t *testing.T) {
@@ -314,7 +314,7 @@ func TestARestoreDeletesNoDiskAndMakesNoneBlank(t *testing.T) {
 	equal(t, "states", fmt.Sprint(f.stateOf(gone), f.disk("new").State, f.disk("claimed").State), fmt.Sprint(vm.DiskKept, vm.DiskReady, vm.DiskReady))
 	f.reportDisk(gone, vm.DiskStatus{Condition: vm.DiskPresent, Stray: true, SizeMiB: imageMiB, VM: gone.VM})
 	equal(t, "a disk that its host still has", f.stateOf(gone), vm.DiskKept)
-	equal(t, "kept", f.StoredHosts.Get(gone.Host).KeptDisks, 1)
+	equal(t, "kept", f.HostEntry(gone.Host).KeptDisks, 1)
 }
 
 func TestAResetEndsAMissingDiskInPlace(t *testing.T) {
@@ -355,7 +355,7 @@ func TestEnrollingAgainGivesAHostWithVMsNoOtherStore(t *testing.T) {
 	empty := f.addGuestHost(1000)
 	for h, want := range map[id.Host]id.Store{d.Host: id.Store(d.Host), empty: id.Store(empty) + 1} {
 		f.must(apply.Command{RevokeHost: &apply.HostCommand{Host: h}})
-		f.must(apply.Command{EnrolHost: &apply.EnrolHost{Name: f.StoredHosts.Get(h).Name, Key: model.HashToken(h.String()), Capacity: model.Size{CPUs: 8, MemoryMiB: 8192}, Store: id.Store(h) + 1}})
+		f.must(apply.Command{EnrolHost: &apply.EnrolHost{Name: f.HostEntry(h).Name, Key: model.HashToken(h.String()), Capacity: model.Size{CPUs: 8, MemoryMiB: 8192}, Store: id.Store(h) + 1}})
 		equal(t, "the store", f.Assignment(h).Store.ID, want)
 	}
 }
@@ -447,7 +447,7 @@ func TestADrainFindsRoomWhereThereIsSome(t *testing.T) {
 			continue
 		}
 		f.must(drain)
-		equal(t, "the CPUs in use", fmt.Sprint(f.StoredHosts.Get(f.hostIDs[1]).Used.CPUs, f.StoredHosts.Get(f.hostIDs[2]).Used.CPUs), "12 12")
+		equal(t, "the CPUs in use", fmt.Sprint(f.HostEntry(f.hostIDs[1]).Used.CPUs, f.HostEntry(f.hostIDs[2]).Used.CPUs), "12 12")
 	}
 }
 
@@ -465,7 +465,7 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createVM("a"))
 	v := f.vm("a")
-	sent := func(at int64) model.Sent { return model.Sent{Session: f.StoredLedger.Host(v.Host).Latest, At: at} }
+	sent := func(at int64) model.Sent { return model.Sent{Session: f.Ledger().Host(v.Host).Latest, At: at} }
 	report := func(at int64, phase vm.Phase, reason string) model.VMReport {
 		return model.VMReport{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Instance: v.Instance(), Phase: phase, Reason: reason, Since: at}, Sent: sent(at)}
 	}
@@ -490,7 +490,7 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 
 	f.must(apply.Command{Note: &model.HostNote{Host: v.Host, Kind: vm.Namespaces, Sent: sent(8)}})
 	f.must(apply.Command{Note: &model.HostNote{Host: v.Host, Kind: vm.Processes, CutOff: true, Sent: sent(7)}})
-	equal(t, "the host", fmt.Sprint(f.StoredHosts.Get(v.Host).Kind, f.StoredHosts.Get(v.Host).CutOff), "netns false")
+	equal(t, "the host", fmt.Sprint(f.HostEntry(v.Host).Kind, f.HostEntry(v.Host).CutOff), "netns false")
 
 	late := report(9, vm.Running, "")
 	f.lose(v.Host)

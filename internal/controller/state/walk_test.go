@@ -15,7 +15,7 @@ import (
 
 // localFields may differ between replicas. They are scratch space, caches and layouts, whose content the walk reaches some other way or no result rests on.
 var localFields = strings.Fields(`
-	View.Loaded View.answered Live.View Live.applier Txn.Frozen Txn.SavedAs Txn.packing Fleet.OpenHosts TenantEntry.VMRenames TenantEntry.GroupRenames
+	View.loaded View.answered Live.View Live.applier Txn.writer Txn.frozen Txn.savedAs Txn.packing fleet.openHosts TenantEntry.vmRenames TenantEntry.groupRenames
 	Requests.Seen Receipts.ByKey Receipts.scratch history.Turns
 	Ledger.published working.unpublished working.snapshots working.slots working.dateMS working.events working.scoper working.crossings working.drafted
 	working.windows working.rolling Host.slot Host.before
@@ -33,11 +33,11 @@ func contentsOf(s *Live) contents {
 	c.add("", "", reflect.ValueOf(s))
 	c.add("VMs", "", reflect.ValueOf(slices.Collect(s.AllVMs()))) // for the ids in them
 	c.add("groups", "", reflect.ValueOf(allGroups(s.View)))
-	for open := range s.OpenHosts.WithRoom(store.Load{}) {
+	for open := range new(s.OpenHosts()).WithRoom(store.Load{}) {
 		c.add(fmt.Sprint("open host ", open.Host), "", reflect.ValueOf(open))
 	}
-	for _, t := range append(s.StoredLedger.Tenants(), id.Fleet) {
-		c.add(fmt.Sprint("window of ", t), "", reflect.ValueOf([]any{s.StoredLedger.Floor(t), s.StoredLedger.Table(t).Encode(), s.StoredLedger.Enforced(t, s.StoredLedger.Version())}))
+	for _, t := range append(s.Ledger().Tenants(), id.Fleet) {
+		c.add(fmt.Sprint("window of ", t), "", reflect.ValueOf([]any{s.Ledger().Floor(t), s.Ledger().Table(t).Encode(), s.Ledger().Enforced(t, s.Ledger().Version())}))
 	}
 	return c
 }
@@ -110,7 +110,7 @@ var pastFields = strings.Fields(`
 	Disk.Snapshot VM.Snapshot Verdict.On Scope.Groups Token.Parent descent.maker leavingNAT.Host vacatedNAT.Host
 	DiskSnapshot.Tenant DiskSnapshot.VM DiskSnapshot.Disk DiskSnapshot.Groups DiskSnapshot.Parent DiskSnapshot.Series
 	Chore.VM KeptName.Tenant Series.Tenant Series.First SnapshotJob.ID
-	tenancy.Awaited tenancy.Followers Awaited.Tenants Host.tenants Seat.Host Machine.Host StoredOperation.Tenant operations.Debt operations.Failed operations.OpenCount
+	tenancy.awaited tenancy.followers Awaited.Tenants Host.tenants Seat.Host Machine.Host StoredOperation.Tenant operations.debts operations.failed operations.openCount
 	ConditionKey.Tenant ConditionKey.VM Debt.Tenant Debt.VM DebtKey.Tenant DebtKey.VM
 `)
 
@@ -120,9 +120,9 @@ func (c contents) dangling(s *Live) (found []string) {
 		exists := true
 		switch target := key[1].(type) {
 		case id.Host:
-			exists = s.StoredHosts.Get(target) != nil
+			exists = s.HostEntry(target) != nil
 		case id.Tenant:
-			exists = target == id.Fleet || s.StoredTenants.Get(target) != nil
+			exists = target == id.Fleet || s.TenantEntry(target) != nil
 		case id.VM:
 			exists = s.FindVM(target) != nil
 		case id.Group:
@@ -130,13 +130,28 @@ func (c contents) dangling(s *Live) (found []string) {
 		case id.Disk:
 			exists = s.Disk(target) != nil
 		case id.Snapshot:
-			exists = s.Snapshots.All.Get(target) != nil
+			exists = s.FindSnapshot(target) != nil
 		case model.TokenID:
-			exists = s.StoredTokens.Get(target) != nil
+			exists = s.Token(target) != nil
 		}
 		if !exists && !slices.Contains(pastFields, key[0].(string)) {
 			found = append(found, fmt.Sprint(key))
 		}
 	}
 	return found
+}
+
+// fieldOf follows a path of fields that the store keeps to itself, for the tests of its indexes.
+func fieldOf(pointer any, path string) reflect.Value {
+	v := reflect.ValueOf(pointer).Elem()
+	for name := range strings.SplitSeq(path, ".") {
+		v = fieldtest.Writable(v.FieldByName(name))
+	}
+	return v.Addr()
+}
+
+func private[T any](pointer any, path string) *T { return fieldOf(pointer, path).Interface().(*T) }
+
+func lenOf(s *store.View, container string) int {
+	return fieldOf(s, container).Interface().(interface{ Len() int }).Len()
 }

@@ -26,7 +26,7 @@ func TestAHostKeepsItsZoneUnlessItIsGivenAnother(t *testing.T) {
 	isIn := func(zone string) {
 		t.Helper()
 		s := reload(t, f.Live)
-		equal(t, "the zones of the record and the ledger", [2]string{s.StoredHosts.Get(h).Zone, s.StoredLedger.Host(h).Zone}, [2]string{zone, zone})
+		equal(t, "the zones of the record and the ledger", [2]string{s.HostEntry(h).Zone, s.Ledger().Host(h).Zone}, [2]string{zone, zone})
 	}
 	isIn("a")
 	f.must(apply.Command{UpdateHost: &apply.UpdateHost{Host: h, Zone: "b"}})
@@ -52,5 +52,5 @@ func TestTheLimitOfZonesCountsThoseThatHostsWouldBeIn(t *testing.T) {
 
 	f.must(apply.Command{PutController: &model.Controller{Node: 1, Name: "c", APIAddr: "c:1", HostsAddr: "c:2", PeerAddr: "c:3"}})
 	f.must(apply.Command{UpdateController: &apply.UpdateController{Node: 1, Zone: "further"}})
-	equal(t, "the zones that a VM can be in", reload(t, f.Live).StoredZones.Len(), model.MaxZones)
+	equal(t, "the zones that a VM can be in", lenOf(reload(t, f.Live).View, "zones"), model.MaxZones)
 }

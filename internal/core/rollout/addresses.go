@@ -6,13 +6,13 @@ import "github.com/palisade-cloud/palisade/internal/core/id"
 // So a host whose bars differ from the backup's serves no VM during a restore's hold, and the hold lasts until every host has listed its addresses.
 
 // NoteMove follows a join from other addresses. Every host must acknowledge it.
-func (l *Ledger) NoteMove() {
+func (l Writer) NoteMove() {
 	l.network.MovedAt = l.version
 	l.changeNetwork()
 }
 
 // SetUnlisted says whether a host has yet to list all its further addresses after a restore.
-func (l *Ledger) SetUnlisted(host id.Host, unlisted bool) {
+func (l Writer) SetUnlisted(host id.Host, unlisted bool) {
 	if h := l.hosts[host]; h.Unlisted != unlisted {
 		h.Unlisted = unlisted
 		l.republishHost(h)

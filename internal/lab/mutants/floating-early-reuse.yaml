@@ -3,6 +3,6 @@ tests: [{package: internal/controller/api, run: TestAFloatingAddressReachesAnoth
 edits:
   - file: internal/controller/state/store/floating.go
     old: |
-      s.StoredLedger.Oldest(r.Tenant) > r.Version
+      s.ledger.Oldest(r.Tenant) > r.Version
     new: |
       true

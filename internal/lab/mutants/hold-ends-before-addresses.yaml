@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/apply/apply.go
     old: |
-      w.StoredLedger.SetUnlisted(h, true)
+      w.Ledger().SetUnlisted(h, true)
     new: |
-      w.StoredLedger.SetUnlisted(h, false)
+      w.Ledger().SetUnlisted(h, false)

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/apply/transfer_live.go
     old: |
-      case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.StoredHosts.Get(v.Transfer.To).ReachesStore():
+      case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.HostEntry(v.Transfer.To).ReachesStore():
     new: |
       case step == model.TransferBinding:

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/apply/transfer_live.go
     old: |
-      case arrived && (w.HasLeft(v) || w.StoredLedger.Host(v.Host).Off):
+      case arrived && (w.HasLeft(v) || w.Ledger().Host(v.Host).Off):
     new: |
       case arrived:

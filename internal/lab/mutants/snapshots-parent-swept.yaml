@@ -6,11 +6,11 @@ tests:
 edits:
   - file: internal/controller/state/store/snapshot_work.go
     old: |
-      return s.Snapshots.children.Get(snapshot.ID) > 0
+      return s.snapshots.children.Get(snapshot.ID) > 0
     new: |
       return false
   - file: internal/controller/state/store/snapshot_work.go
     old: |
       if snapshot.Parent != 0 {
     new: |
-      if s.Snapshots.All.Get(snapshot.Parent) != nil {
+      if s.snapshots.all.Get(snapshot.Parent) != nil {

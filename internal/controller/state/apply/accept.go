@@ -23,13 +23,13 @@ func (w *write) acceptDisk(target id.Disk) *model.Error {
 	accepted.Accepted, accepted.Reclaimed = d.Signs.Has(vm.OldCopy), true
 	w.putDisk(&accepted)
 	w.trustDisk(w.Disk(target))
-	w.record(id.Fleet, fmt.Sprintf("accept disk %s of %s as host %s has it, without any later writes", d.ID, d.VM, w.StoredHosts.Get(d.Host).Name))
+	w.record(id.Fleet, fmt.Sprintf("accept disk %s of %s as host %s has it, without any later writes", d.ID, d.VM, w.HostEntry(d.Host).Name))
 	return nil
 }
 
 // forgetAcceptances comes with the acceptance of a store. The operator's word on a disk was about what the host had before.
 func (w *write) forgetAcceptances(h *store.HostEntry) {
-	for _, d := range h.Disks.Values() {
+	for _, d := range h.Disks() {
 		plain := *d
 		plain.Accepted = false
 		w.putDisk(&plain)

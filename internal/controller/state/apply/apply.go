@@ -24,9 +24,9 @@ func NewApplier(txn *store.Txn) *Applier { return &Applier{txn: txn} }
 // its request id and its idempotency key, and its stamp moves the clock. It changes nothing else.
 func (a *Applier) Apply(c *Command) model.Result {
 	s := a.txn
-	s.Frozen = nil
+	s.Begin()
 	w := &a.writing
-	*w = write{Txn: s, nonce: c.Request.Nonce, version: s.StoredLedger.Next()}
+	*w = write{Txn: s, nonce: c.Request.Nonce, version: s.Ledger().Next()}
 	w.result.Version = w.version
 	w.readClock(c)
 	var before *objects
@@ -81,7 +81,7 @@ func (w *write) run(c *Command) *model.Error {
 	switch {
 	case c.Genesis != nil:
 		return w.genesis(c.Genesis)
-	case w.StoredLedger.Epoch() == 0:
+	case w.Ledger().Epoch() == 0:
 		return model.Refuse(model.CodeNotReady, "", "the cluster has not started yet; try again in a moment")
 	case c.Restore != nil:
 		return w.restore(c.Restore)
@@ -137,7 +137,7 @@ func (w *write) run(c *Command) *model.Error {
 		return nil
 	}
 
-	repeated := w.Requests.Admit(c.Request, w.version)
+	repeated := w.Requests().Admit(c.Request, w.version)
 	var barred *model.Error
 	w.actor, barred = Authorise(w.View, c, w.at)
 	if c.IdempotencyKey != "" && w.actor != nil && (barred == nil || !w.actor.ReadOnly) {
@@ -237,13 +237,13 @@ func (w *write) dispatch(c *Command) *model.Error {
 }
 
 func (w *write) genesis(g *Genesis) *model.Error {
-	if w.StoredLedger.Epoch() != 0 {
+	if w.Ledger().Epoch() != 0 {
 		return nil
 	}
 	if g.Epoch == 0 {
 		return model.Refuse(model.CodeInvalid, "epoch", "the epoch cannot be zero")
 	}
-	w.StoredLedger.Begin(g.Epoch, g.Secret, g.Revision)
+	w.Ledger().Begin(g.Epoch, g.Secret, g.Revision)
 	w.mintToken(model.Token{Name: firstOperator, Role: model.RoleOperator, Hash: g.OperatorToken})
 	w.record(id.Fleet, "start the cluster")
 	return nil
@@ -253,26 +253,26 @@ func (w *write) restore(r *Restore) *model.Error {
 	if r.Epoch == 0 {
 		return model.Refuse(model.CodeInvalid, "epoch", "the epoch cannot be zero")
 	}
-	if r.Epoch == w.StoredLedger.Epoch() {
+	if r.Epoch == w.Ledger().Epoch() {
 		return nil
 	}
 	w.raise(r.Revision)
-	stillResting := w.Network.PoolsAfter != 0 && (w.StoredLedger.Restoring() || w.RestAfterRestore(w.at) > 0)
+	stillResting := w.Settings().Network.PoolsAfter != 0 && (w.Ledger().Restoring() || w.RestAfterRestore(w.at) > 0)
 	backup := w.version - 1
-	w.StoredLedger.Restore(r.Epoch, r.AtLeast)
-	w.version = w.StoredLedger.Version()
+	w.Ledger().Restore(r.Epoch, r.AtLeast)
+	w.version = w.Ledger().Version()
 	if !stillResting {
-		w.Network.PoolsAfter = w.version
+		w.Settings().Network.PoolsAfter = w.version
 	}
 	w.result.Version = w.version
-	if r.OperatorToken != [32]byte{} && w.TokenHashes.Get(r.OperatorToken) == nil {
+	if r.OperatorToken != [32]byte{} && w.TokenWithHash(r.OperatorToken) == nil {
 		w.mintToken(model.Token{Name: "restore-operator", Role: model.RoleOperator, Hash: r.OperatorToken})
 	}
 	barred := w.ControllerIPs()
-	w.StoredClock.Restore(w.Controllers())
+	w.Settings().Clock.Restore(w.Controllers())
 	w.setControllers(nil)
 	if r.Successor != nil { // Hosts are served before it has recorded itself, which ends this.
-		w.StoredLedger.SetControllers(model.SortedSet(append(barred, r.Successor.IPs()...)))
+		w.Ledger().SetControllers(model.SortedSet(append(barred, r.Successor.IPs()...)))
 	}
 	w.forgetSnapshotsUnderWay()
 	w.softenSweeps()
@@ -280,13 +280,13 @@ func (w *write) restore(r *Restore) *model.Error {
 	w.restAll()
 	w.doubtFloating()
 	w.beginCensus(backup)
-	for _, h := range w.HostNames.Values() {
+	for _, h := range w.HostsByName() {
 		w.followLease(w.EditHost(h))
 		w.restoreVMs(w.EditHost(h))
-		w.StoredLedger.SetUnlisted(h, true)
+		w.Ledger().SetUnlisted(h, true)
 	}
 	const what = "restore from a backup, which undid every change made since it was taken"
-	for _, t := range w.TenantNames.Values() {
+	for _, t := range w.TenantsByName() {
 		w.record(t, what)
 	}
 	w.record(id.Fleet, what, id.Fleet).Resumes = r.Resumes

@@ -28,7 +28,7 @@ func (w *write) recordHost(h *store.HostEntry, left []policy.Endpoint, formerNAT
 // barNewHost lists the address from which a host has yet to join, if VMs could reach it, and makes every host acknowledge that.
 // Result.Affected then has id.Fleet. Most hosts are in a closed network, and need no barrier.
 func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
-	if h := w.StoredLedger.Host(host); h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr {
+	if h := w.Ledger().Host(host); h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr {
 		tunnel = policy.Endpoint{}
 	}
 	w.EditHost(host).JoinsFrom = tunnel
@@ -40,8 +40,8 @@ func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
 
 // barUnjoinedHosts follows a change of the networks, and shares its barrier.
 func (w *write) barUnjoinedHosts() {
-	for _, host := range w.HostNames.Values() {
-		if from, h := w.StoredHosts.Get(host).JoinsFrom, w.StoredLedger.Host(host); from != h.Tunnel && from.Addr != h.Expected {
+	for _, host := range w.HostsByName() {
+		if from, h := w.HostEntry(host).JoinsFrom, w.Ledger().Host(host); from != h.Tunnel && from.Addr != h.Expected {
 			w.expectIfOpen(host, from)
 		}
 	}
@@ -49,13 +49,13 @@ func (w *write) barUnjoinedHosts() {
 
 func (w *write) expectIfOpen(host id.Host, tunnel policy.Endpoint) (open bool) {
 	var fleet policy.Fleet
-	fleet.Network, _ = w.StoredLedger.Network()
+	fleet.Network, _ = w.Ledger().Network()
 	fleet.Expected, fleet.Leaving, fleet.Outside.Reported = nil, nil, nil // A retry finds its address listed, but perhaps not yet on every host.
 	if tunnel.Addr == 0 || fleet.InPool(tunnel.Addr) || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
 		return false
 	}
 	was := w.TunnelOf(host)
-	w.StoredLedger.Expect(host, tunnel)
+	w.Ledger().Expect(host, tunnel)
 	w.IndexAddresses(host)
 	w.recordMachines(was, w.TunnelOf(host))
 	w.touch(id.Fleet)

@@ -22,28 +22,28 @@ const (
 // beginLives counts the lives that were asked for up to a version from the time of a command that was proposed after its commit.
 // It comes last in that command.
 func (w *write) beginLives(committed id.Version) {
-	if !w.OwesLives() || w.StoredClock.Stopped != 0 {
+	if !w.OwesLives() || w.Settings().Clock.Stopped != 0 {
 		return
 	}
 	moved := map[id.Tenant][]model.BlockChange{}
 	for range livesAtOnce {
-		first, found := w.OwingBlocks.Min()
-		if !found || first.Owed.Asked > committed {
+		first := w.FirstOwingBlock()
+		if first == nil || first.Owed.Asked > committed {
 			break
 		}
-		b, end := *first.Block, w.at.Add(first.Owed.Life)
+		b, end := *first, w.at.Add(first.Owed.Life)
 		b.Owed, b.Grace = model.OwedLife{}, max(b.Grace, end.Sub(b.End(w.Calendar())))
 		if b.Grace > mostGrace {
 			if moved[b.Tenant] == nil && slices.ContainsFunc(w.result.Records, func(r model.Record) bool { return r.Tenant == b.Tenant && r.IsEntry() }) {
 				break // A trail takes one entry for each command, so this is left to the next.
 			}
 			b.Expires, b.Ends, b.Grace, b.TimedAt, b.Timed = 0, end, 0, w.at, w.version
-			moved[b.Tenant] = append(moved[b.Tenant], model.BlockChange{Before: first.Block, After: &b})
+			moved[b.Tenant] = append(moved[b.Tenant], model.BlockChange{Before: first, After: &b})
 			if b.InPolicy() {
 				w.EditTenant(b.Tenant).PolicyVersion = w.version
 			}
 		}
-		w.StoreBlock(model.BlockChange{Before: first.Block, After: &b})
+		w.StoreBlock(model.BlockChange{Before: first, After: &b})
 	}
 	for _, t := range slices.Sorted(maps.Keys(moved)) {
 		w.follow(t)

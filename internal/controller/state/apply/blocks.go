@@ -38,7 +38,7 @@ func (w *write) editDefaultBlocks(c *EditDefaultBlocks) *model.Error {
 	if err := c.check(); err != nil {
 		return err
 	}
-	next := slices.Clone(w.Network.DefaultBlocks)
+	next := slices.Clone(w.Settings().Network.DefaultBlocks)
 	isThere := func(spec model.BlockSpec) bool {
 		return slices.ContainsFunc(next, func(b model.DefaultBlock) bool { return b.Flows == spec.Flows })
 	}
@@ -64,7 +64,7 @@ func (w *write) editDefaultBlocks(c *EditDefaultBlocks) *model.Error {
 		return tooManyDefaultBlocks()
 	}
 	if did != nil {
-		w.Network.DefaultBlocks = append([]model.DefaultBlock(nil), next...)
+		w.Settings().Network.DefaultBlocks = append([]model.DefaultBlock(nil), next...)
 		w.record(id.Fleet, "for new tenants, "+strings.Join(did, ", and "))
 	}
 	return nil
@@ -72,8 +72,8 @@ func (w *write) editDefaultBlocks(c *EditDefaultBlocks) *model.Error {
 
 // blockByDefault adds the default blocks to the draft that makes a tenant.
 func (w *write) blockByDefault(d *change.Draft, t id.Tenant) {
-	ed := change.Editor{Draft: d, Tenant: w.StoredTenants.Get(t)}
-	for _, given := range w.Network.DefaultBlocks {
+	ed := change.Editor{Draft: d, Tenant: w.TenantEntry(t)}
+	for _, given := range w.Settings().Network.DefaultBlocks {
 		b := given.Block()
 		b.Tenant, b.Since, b.Added = t, w.at, w.version
 		ed.SetBlocksOf(b.Flows, []*model.Block{b})
@@ -84,7 +84,7 @@ func (w *write) blockByDefault(d *change.Draft, t id.Tenant) {
 // dropBlocks adds the end of a tenant's blocks to the draft that deletes it.
 func dropBlocks(d *change.Draft, t *store.TenantEntry) {
 	ed := change.Editor{Draft: d, Tenant: t}
-	for b := range t.Blocks.All() {
+	for b := range t.Blocks() {
 		ed.SetBlocksOf(b.Flows, nil)
 	}
 	ed.SettleBlocks()

@@ -21,7 +21,7 @@ func (c *Command) DryRun(s *store.View) (Preview, *model.Error) {
 	if c.Change == nil {
 		return Preview{}, model.Refuse(model.CodeInvalid, "", "only a change has a dry run")
 	}
-	ed, e, err := new(change.Planner).Plan(s, c.Change, actor, s.StoredLedger.Version()+1, c.At)
+	ed, e, err := new(change.Planner).Plan(s, c.Change, actor, s.Ledger().Version()+1, c.At)
 	if err != nil {
 		return Preview{}, err
 	}
@@ -76,11 +76,11 @@ const (
 // To narrow a rule takes access away, so it goes on for as many edits again. It adds only the cheapest kind of step, within one group.
 func (w *write) checkWindow(t id.Tenant, ops []policy.Op) *model.Error {
 	err := w.checkTurns(t, ops)
-	if w.StoredLedger.Full(t) && w.StoredLedger.Grants(t, ops) || len(ops) == 0 && w.FollowersFull(t) {
+	if w.Ledger().Full(t) && w.Ledger().Grants(t, ops) || len(ops) == 0 && w.FollowersFull(t) {
 		err = model.Refuse(model.CodeWindowFull, "",
 			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
 	}
-	if err != nil && len(ops) > 0 && w.StoredLedger.Edits(t) < 2*rollout.WindowCap && w.StoredLedger.Table(t).OnlyNarrows(ops) {
+	if err != nil && len(ops) > 0 && w.Ledger().Edits(t) < 2*rollout.WindowCap && w.Ledger().Table(t).OnlyNarrows(ops) {
 		return nil
 	}
 	return err
@@ -88,11 +88,11 @@ func (w *write) checkWindow(t id.Tenant, ops []policy.Op) *model.Error {
 
 // checkTurns refuses a grant that would make verdicts too costly.
 func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *model.Error {
-	if w.StoredLedger.Oldest(t) == id.Forever {
+	if w.Ledger().Oldest(t) == id.Forever {
 		return nil
 	}
 	const waiting = "too many changes of %s are waiting for hosts, so for now it takes only revocations; try again shortly"
-	table := w.StoredLedger.Table(t)
+	table := w.Ledger().Table(t)
 	shared := sync.OnceValue(func() int { return table.RuleTurnsBeyond(OwnRuleTurns) })
 	for i := range ops {
 		switch op := &ops[i]; {
@@ -123,12 +123,12 @@ type Preview struct {
 func (w *write) noteRenames(e *change.Effect) {
 	for _, d := range e.Groups {
 		if d.Before != nil && d.After != nil && d.Before.Name != d.After.Name {
-			w.EditTenant(d.After.Tenant).GroupRenames.Note(w.version, d.After.ID, d.Before.Name)
+			w.EditTenant(d.After.Tenant).NoteGroupRenamed(w.version, d.After.ID, d.Before.Name)
 		}
 	}
 	for _, d := range e.VMs {
 		if d.Before != nil && d.After != nil && d.Before.Name != d.After.Name {
-			w.EditTenant(d.After.Tenant).VMRenames.Note(w.version, d.After.ID, d.Before.Name)
+			w.EditTenant(d.After.Tenant).NoteVMRenamed(w.version, d.After.ID, d.Before.Name)
 		}
 	}
 }

@@ -12,16 +12,16 @@ import (
 
 // readClock comes before every command, even one that is refused. One that has no stamp is taken at its word.
 func (w *write) readClock(c *Command) {
-	k, at, runs := &w.StoredClock, c.At, true
+	k, at, runs := &w.Settings().Clock, c.At, true
 	if c.Steady.Clock != 0 {
-		if c.Genesis != nil && w.StoredLedger.Epoch() == 0 {
+		if c.Genesis != nil && w.Ledger().Epoch() == 0 {
 			k.Restart(c.Steady, c.At)
 		}
 		read, marked := k.Read(c.Steady)
 		at, runs = max(cmp.Or(read, c.At), k.Reached), marked
 	}
 	w.at = at
-	w.StoredLedger.Date(int64(at))
+	w.Ledger().Date(int64(at))
 	if !runs {
 		k.Stopped = min(cmp.Or(k.Stopped, at), at)
 		return
@@ -46,7 +46,7 @@ type SetClock struct {
 }
 
 func (w *write) setClock(c *Command) {
-	k, set := &w.StoredClock, c.SetClock
+	k, set := &w.Settings().Clock, c.SetClock
 	if set.After != k.Set {
 		return
 	}
@@ -76,17 +76,17 @@ func (w *write) setClock(c *Command) {
 
 // markWalls leaves out the hosts that have been removed.
 func (w *write) markWalls(marks []model.WallMark) {
-	w.StoredClock.Walls = nil
+	w.Settings().Clock.Walls = nil
 	for _, m := range marks {
-		if m.Machine.Host == 0 || w.StoredHosts.Get(m.Machine.Host) != nil {
-			w.StoredClock.Walls = append(w.StoredClock.Walls, m)
+		if m.Machine.Host == 0 || w.HostEntry(m.Machine.Host) != nil {
+			w.Settings().Clock.Walls = append(w.Settings().Clock.Walls, m)
 		}
 	}
 }
 
 // startClock takes the operator's word for the date. If that is earlier than the clock had reached, no time counts as having passed.
 func (w *write) startClock(c *Command) *model.Error {
-	k := &w.StoredClock
+	k := &w.Settings().Clock
 	if k.Stopped == 0 {
 		return model.Refuse(model.CodeConflict, "", "the cluster's clock is running, and says %s; its date follows the clocks of most voters, so set those", k.Calendar.Until(w.at))
 	}
@@ -100,7 +100,7 @@ func (w *write) startClock(c *Command) *model.Error {
 
 // setDate also moves the ends of the rules that were given a date, so that they keep it.
 func (w *write) setDate(offset time.Duration) (by time.Duration) {
-	k := &w.StoredClock
+	k := &w.Settings().Clock
 	was := k.Calendar.Offset()
 	if (offset - was).Abs() <= model.DateTolerance {
 		return 0
@@ -114,7 +114,7 @@ func (w *write) setDate(offset time.Duration) (by time.Duration) {
 // moveRules is a change like any other for each tenant, since hosts know when rules end.
 func (w *write) moveRules(by time.Duration) {
 	editors := editors{}
-	for due := range w.ExpiringGroups.All() {
+	for due := range w.ExpiringGroups() {
 		if slices.ContainsFunc(w.FindGroup(due.Group).Ends, func(d model.RuleDeadline) bool { return !d.Counted }) {
 			g, _ := editors.of(w, due.Tenant).EditGroup(model.GroupRef{ID: due.Group})
 			for i, d := range g.Ends {

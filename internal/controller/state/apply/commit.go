@@ -19,9 +19,9 @@ func (w *write) commit(d *change.Draft) *change.Effect {
 }
 
 func (w *write) store(d *change.Draft, e *change.Effect) {
-	w.Issued = d.Issued
-	w.Addresses.Take(d.Claimed, w.PoolOpen)
-	w.Addresses.Freed = append(w.Addresses.Freed, d.Passed...)
+	w.Settings().Issued = d.Issued
+	w.Settings().Take(d.Claimed, w.PoolOpen)
+	w.Settings().Freed = append(w.Settings().Freed, d.Passed...)
 	for _, diff := range e.Groups {
 		w.StoreGroup(diff)
 		t := w.EditTenant(diff.Either().Tenant)
@@ -63,7 +63,7 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 		}
 	}
 	for _, o := range e.Ops {
-		w.StoredLedger.Change(o.Tenant, o.Ops)
+		w.Ledger().Change(o.Tenant, o.Ops)
 		w.touch(o.Tenant)
 	}
 }

@@ -12,29 +12,29 @@ import (
 // restatesPending reports whether a change may ask for a grant that is still rolling out, and that the ledger would not wait for.
 // It confirms grants in order, and a revocation after earlier revocations alone.
 func (w *write) restatesPending(c *change.Change, ed *change.Editor, ops []policy.Op) bool {
-	oldest := w.StoredLedger.Oldest(c.Tenant)
+	oldest := w.Ledger().Oldest(c.Tenant)
 	if oldest == id.Forever || !c.WholePolicy && !c.Outline().Asks {
 		return false
 	}
-	pending := ed.MayLift || max(ed.Tenant.Lifted, w.StoredLedger.RestoredAt()) >= oldest || c.WholePolicy && ed.Tenant.PolicyVersion >= oldest ||
+	pending := ed.MayLift || max(ed.Tenant.Lifted, w.Ledger().RestoredAt()) >= oldest || c.WholePolicy && ed.Tenant.PolicyVersion >= oldest ||
 		slices.ContainsFunc(ed.Groups.Diffs, func(d model.Diff[model.Group]) bool { return d.Before != nil && d.Before.Version >= oldest }) ||
 		slices.ContainsFunc(ed.VMs.Diffs, func(d model.Diff[model.VM]) bool { return d.Before != nil && d.Before.Version >= oldest })
-	return pending && !w.StoredLedger.Grants(c.Tenant, ops)
+	return pending && !w.Ledger().Grants(c.Tenant, ops)
 }
 
 func (w *write) follow(t id.Tenant) {
-	if w.StoredLedger.Oldest(t) < w.version {
-		w.Followers.Set(w.Gen, t, append(w.Followers.Get(t), w.version))
+	if w.Ledger().Oldest(t) < w.version {
+		w.SetFollowers(t, append(w.Followers(t), w.version))
 	}
 }
 
 // confirm takes note that some of the tenant's changes have been confirmed.
 func (w *write) confirm(t id.Tenant) {
-	done, _ := slices.BinarySearch(w.Followers.Get(t), w.StoredLedger.Oldest(t)+1)
-	if w.StoredLedger.Oldest(t) == id.Forever || done == len(w.Followers.Get(t)) {
-		w.Followers.Delete(w.Gen, t)
+	done, _ := slices.BinarySearch(w.Followers(t), w.Ledger().Oldest(t)+1)
+	if w.Ledger().Oldest(t) == id.Forever || done == len(w.Followers(t)) {
+		w.SetFollowers(t, nil)
 	} else {
-		w.Followers.Set(w.Gen, t, w.Followers.Get(t)[done:])
+		w.SetFollowers(t, w.Followers(t)[done:])
 	}
 	w.confirmRecords(t)
 	w.reviewNearlyPaid(t)

@@ -33,7 +33,7 @@ func (w *write) closeConsole(c *model.CloseConsole) {
 		why += "; it ended at " + w.Calendar().Date(c.Ended).String()
 	}
 	v, trail := w.VM(c.Tenant, model.VMRef{ID: c.VM}), c.Tenant
-	if w.StoredTenants.Get(trail) == nil { // Its own trail has ended.
+	if w.TenantEntry(trail) == nil { // Its own trail has ended.
 		trail = id.Fleet
 	}
 	if v == nil {

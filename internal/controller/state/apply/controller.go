@@ -31,7 +31,7 @@ func (w *write) putController(c model.Controller) *model.Error {
 		}
 	}
 	others := []*model.Controller{&c}
-	for _, old := range w.StoredControllers {
+	for _, old := range w.Settings().Controllers {
 		switch {
 		case old.Equal(&c):
 			return nil
@@ -59,34 +59,34 @@ func (w *write) putController(c model.Controller) *model.Error {
 	w.setControllers(others)
 	if gains || w.actor != nil && len(c.IPs()) > 0 {
 		// The machine takes calls there only once this is enforced. Its addresses may be listed already, but not yet on every host.
-		w.StoredLedger.AwaitNetwork()
+		w.Ledger().AwaitNetwork()
 	}
 	w.record(id.Fleet, fmt.Sprintf("record controller %s at %s", c.Name, c.APIAddr))
 	return nil
 }
 
 func (w *write) removeController(node uint64) *model.Error {
-	i := slices.IndexFunc(w.StoredControllers, func(c *model.Controller) bool { return c.Node == node })
+	i := slices.IndexFunc(w.Settings().Controllers, func(c *model.Controller) bool { return c.Node == node })
 	if i < 0 {
 		return nil // the leader and the operator both see to it
 	}
 	if i < 0 {
 		return model.Refuse(model.CodeNotFound, "controller", "there is no controller with node id %d", node)
 	}
-	name := w.StoredControllers[i].Name
-	w.setControllers(slices.Concat(w.StoredControllers[:i], w.StoredControllers[i+1:]))
+	name := w.Settings().Controllers[i].Name
+	w.setControllers(slices.Concat(w.Settings().Controllers[:i], w.Settings().Controllers[i+1:]))
 	w.record(id.Fleet, "remove controller "+name)
 	return nil
 }
 
 func (w *write) setControllers(controllers []*model.Controller) {
-	if !slices.Equal(store.HostsAddrs(w.StoredControllers), store.HostsAddrs(controllers)) {
-		w.ControllersChanged = w.version
+	if !slices.Equal(store.HostsAddrs(w.Settings().Controllers), store.HostsAddrs(controllers)) {
+		w.Settings().ControllersChanged = w.version
 	}
 	was := w.ControllerIPs()
-	w.StoredControllers = controllers
+	w.Settings().Controllers = controllers
 	if now := w.ControllerIPs(); !slices.Equal(was, now) {
-		w.StoredLedger.SetControllers(now)
+		w.Ledger().SetControllers(now)
 		w.recordMachines(model.WithoutPorts(was), model.WithoutPorts(now))
 	}
 }

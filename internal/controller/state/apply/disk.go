@@ -31,7 +31,7 @@ func (w *write) dropDisk(d *model.Disk) {
 
 // retireDisk has a disk deleted that its VM no longer names. One that is discarded is kept instead if its host cannot delete it now.
 func (w *write) retireDisk(d *model.Disk, discarded bool) {
-	h, retired := w.StoredHosts.Get(d.Host), d.Retired(discarded)
+	h, retired := w.HostEntry(d.Host), d.Retired(discarded)
 	if discarded && !h.ReachesStore() {
 		retired.State = vm.DiskKept
 	}
@@ -45,7 +45,7 @@ func (w *write) retireDisk(d *model.Disk, discarded bool) {
 // keepDiscarded calls off the deletion of the discarded disks of a host that has gone away. It may well have been dead when they were given up.
 func (w *write) keepDiscarded(h *store.HostEntry) {
 	var spared []string
-	for _, d := range h.Disks.Values() {
+	for _, d := range h.Disks() {
 		if d.State == vm.DiskDeleting && d.Discarded {
 			kept := *d
 			kept.State = vm.DiskKept
@@ -82,7 +82,7 @@ func (w *write) deleteDisk(c *DeleteDisk) *model.Error {
 		return belongsToVM(d)
 	}
 	w.retireDisk(d, false)
-	w.record(id.Fleet, fmt.Sprintf("delete disk %s, which host %s had kept of %s", d.ID, w.StoredHosts.Get(d.Host).Name, d.VM))
+	w.record(id.Fleet, fmt.Sprintf("delete disk %s, which host %s had kept of %s", d.ID, w.HostEntry(d.Host).Name, d.VM))
 	return nil
 }
 
@@ -95,6 +95,6 @@ func (w *write) cutPowerOnDisk(target id.Disk) *model.Error {
 	forced := *d
 	forced.Force = true
 	w.putDisk(&forced)
-	w.record(id.Fleet, fmt.Sprintf("cut the power of any guest on disk %s, which host %s keeps of %s", d.ID, w.StoredHosts.Get(d.Host).Name, d.VM))
+	w.record(id.Fleet, fmt.Sprintf("cut the power of any guest on disk %s, which host %s keeps of %s", d.ID, w.HostEntry(d.Host).Name, d.VM))
 	return nil
 }

@@ -105,7 +105,7 @@ func (w *write) advanceNote(v *model.VM, d *model.Disk, find func() store.Noters
 	await := func(h id.Host) (canNote bool) {
 		switch {
 		case slices.Contains(next.Synced, h):
-		case (h == d.Host || w.StoredHosts.Get(h).TakesNotes()) && !slices.Contains(next.Failed, h):
+		case (h == d.Host || w.HostEntry(h).TakesNotes()) && !slices.Contains(next.Failed, h):
 			next.Awaited = append(next.Awaited, h)
 		default:
 			return false
@@ -158,7 +158,7 @@ func (w *write) hearNote(from id.Host, status vm.DiskStatus) {
 
 // noteEarlierSwitches follows the upgrade from a release that made no notes. It is not for the restore of such a release's backup, which may lack switches.
 func (w *write) noteEarlierSwitches() {
-	for _, d := range w.StoredDisks.Values() {
+	for _, d := range w.AllDisks() {
 		if !d.InUse() || d.Since != 0 {
 			continue
 		}

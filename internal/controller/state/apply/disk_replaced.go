@@ -30,7 +30,7 @@ func (w *write) deleteReplacedOf(v *model.VM) {
 func (w *write) deleteReplaced(t id.Tenant, target id.Disk) *model.Error {
 	d := w.Disk(target)
 	switch {
-	case w.StoredTenants.Get(t) == nil || !w.actor.Reaches(t):
+	case w.TenantEntry(t) == nil || !w.actor.Reaches(t):
 		return change.NoTenant(t)
 	case d == nil || d.Tenant != t:
 		return store.NoSuchDisk(target)

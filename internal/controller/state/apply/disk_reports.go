@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/place"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -77,7 +76,7 @@ func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
 	if kept := w.DiskAfter(&found, status); kept != nil {
 		w.putDisk(kept)
 		w.followStray(kept)
-		w.record(id.Fleet, fmt.Sprintf("keep disk %s of %s, which host %s has found and no VM has", found.ID, found.VM, w.StoredHosts.Get(on).Name))
+		w.record(id.Fleet, fmt.Sprintf("keep disk %s of %s, which host %s has found and no VM has", found.ID, found.VM, w.HostEntry(on).Name))
 	}
 }
 
@@ -85,7 +84,7 @@ func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
 // only then may it turn out that the disk is too small for its image, over its tenant's quota, or too large for this host.
 func (w *write) claimDisk(d *model.Disk, status vm.DiskStatus) {
 	v, image := w.FindVM(d.VM), w.measureImage(w.ImageOf(d), status.SizeMiB, status.BaseMiB)
-	claimed, t, h := *d, w.StoredTenants.Get(v.Tenant), w.StoredHosts.Get(d.Host)
+	claimed, t, h := *d, w.TenantEntry(v.Tenant), w.HostEntry(d.Host)
 	claimed.State, claimed.SizeMiB, claimed.BaseMiB, claimed.Inherited = vm.DiskClaimed, cmp.Or(v.DiskMiB, image.DiskMiB), image.FileMiB, false
 	usage, growth := t.Usage.DiskMiB+claimed.SizeMiB-v.DiskMiB, h.RoomFor(claimed.SizeMiB, image.BaseFile())-vm.LayerRoomMiB(d.SizeMiB)
 	refused := *d
@@ -116,7 +115,7 @@ func (w *write) measureImage(image *model.Image, diskMiB, fileMiB uint32) *model
 	}
 	measured := *image
 	measured.DiskMiB, measured.FileMiB = int(diskMiB), int(fileMiB)
-	w.StoredImages.Set(w.Gen, fold.Text(image.Name), &measured)
+	w.StoreImage(&measured)
 	return &measured
 }
 

@@ -11,13 +11,13 @@ import (
 
 // beginCensus follows the restore of a backup that had this version.
 func (w *write) beginCensus(backup id.Version) {
-	hosts, ofGuests := w.HostNames.Values(), 0
+	hosts, ofGuests := w.HostsByName(), 0
 	for _, target := range hosts {
-		ofGuests += model.CountTrue(w.StoredHosts.Get(target).Kind == vm.Guests)
+		ofGuests += model.CountTrue(w.HostEntry(target).Kind == vm.Guests)
 	}
 	for _, target := range hosts {
 		h := w.EditHost(target)
-		if h.Kind != vm.Guests && (h.Kind != 0 || w.StoredDisks.Len() == 0) { // A host that had yet to start may have taken guests since.
+		if h.Kind != vm.Guests && (h.Kind != 0 || w.DiskCount() == 0) { // A host that had yet to start may have taken guests since.
 			continue
 		}
 		if h.Store.Census == 0 { // Otherwise it has yet to tell what an earlier backup lacked.
@@ -30,7 +30,7 @@ func (w *write) beginCensus(backup id.Version) {
 // restoreDisks lets VMs keep the disks that they boot from. Each may have run since the backup, so none is made blank.
 // A staged one may have come into use since, so it is neither filled nor deleted, and its host reports it as a stray.
 func (w *write) restoreDisks(h *store.HostEntry) {
-	for _, d := range h.Disks.Values() {
+	for _, d := range h.Disks() {
 		restored := *d
 		switch {
 		case d.InUse():
@@ -54,14 +54,14 @@ func (w *write) restoreDisks(h *store.HostEntry) {
 // followCensus comes after a host that may have owed its census has ceased to. The disks of a host that is declared off wait for its own.
 func (w *write) followCensus() {
 	asked, heard := 0, 0
-	for h := range w.StoredHosts.Values() {
+	for h := range w.EachHost() {
 		if w.OwesCensus(h) {
 			return
 		}
 		asked, heard = max(asked, h.Store.CensusOf), heard+model.CountTrue(h.Store.CensusOf != 0 && h.Store.Census == 0)
 	}
-	for _, d := range w.StoredDisks.Values() {
-		if d.Doubted && w.StoredHosts.Get(d.Host).Store.Census == 0 {
+	for _, d := range w.AllDisks() {
+		if d.Doubted && w.HostEntry(d.Host).Store.Census == 0 {
 			counted := *d
 			counted.AwaitsCensus, counted.Unvouched = false, (d.AwaitsCensus || d.Unvouched) && 2*heard < asked
 			w.putDisk(&counted)

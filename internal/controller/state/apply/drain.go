@@ -72,7 +72,7 @@ func (w *write) handedTo(h *store.HostEntry) (vms []*model.VM) {
 
 func (w *write) checkAllCopyable(vms []*model.VM, live bool) *model.Error {
 	for _, v := range vms {
-		name := w.StoredTenants.Get(v.Tenant).Name + "/" + v.Name
+		name := w.TenantEntry(v.Tenant).Name + "/" + v.Name
 		if err := w.CheckCopyable(v, name, live); err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func (w *write) checkAllCopyable(vms []*model.VM, live bool) *model.Error {
 // awaitDrain makes a drain wait for all that has left the host, by whichever command: until no old copy can
 // pass traffic, and the VMs of earlier drains have started.
 func (w *write) awaitDrain(h *store.HostEntry, maintenance bool) {
-	d, tenants := w.newDraft(), slices.Concat(w.StoredLedger.Host(h.ID).Tenants())
+	d, tenants := w.newDraft(), slices.Concat(w.Ledger().Host(h.ID).Tenants())
 	for _, moved := range h.Drained {
 		if v := w.FindVM(moved); v != nil && v.Placed != w.version && w.isStillArriving(v, h) {
 			w.result.VMs, tenants = append(w.result.VMs, v.ID), append(tenants, v.Tenant)
@@ -98,13 +98,13 @@ func (w *write) awaitDrain(h *store.HostEntry, maintenance bool) {
 	if failure := w.StrayGuestOn(h, maintenance); failure != nil {
 		w.failDrain(w.version, failure)
 		w.result.WaitsForVMs = true
-	} else if maintenance && slices.ContainsFunc(h.Disks.Values(), func(d *model.Disk) bool { return d.State == vm.DiskDeleting && d.MayBeOccupied }) {
+	} else if maintenance && slices.ContainsFunc(h.Disks(), func(d *model.Disk) bool { return d.State == vm.DiskDeleting && d.MayBeOccupied }) {
 		h.Maintenances, w.result.WaitsForVMs = append(w.OpenMaintenances(h), w.version), true
 	}
 }
 
 func (w *write) failDrain(v id.Version, failure *model.Failure) {
-	op, _ := w.Operations.Find(id.Fleet, v)
+	op, _ := w.FindOperation(id.Fleet, v)
 	op.Failure = cmp.Or(op.Failure, failure)
 	w.StoreOperation(op)
 	w.forgetFailures(id.Fleet)
@@ -125,5 +125,5 @@ func (w *write) isStillArriving(v *model.VM, from *store.HostEntry) bool {
 	if v.Disk == 0 {
 		return !v.HasRun && !v.Stopped || !w.Enforced(v.Tenant, v.Placed)
 	}
-	return v.Host != from.ID && (w.Operations.Debt.Get(v.ID) != nil || !w.Enforced(v.Tenant, v.Placed))
+	return v.Host != from.ID && (w.Debt(v.ID) != nil || !w.Enforced(v.Tenant, v.Placed))
 }

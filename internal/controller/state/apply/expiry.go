@@ -32,7 +32,7 @@ type editors map[id.Tenant]*change.Editor
 
 func (all editors) of(w *write, tenant id.Tenant) *change.Editor {
 	if all[tenant] == nil {
-		t := w.StoredTenants.Get(tenant)
+		t := w.TenantEntry(tenant)
 		all[tenant] = &change.Editor{Draft: w.newDraft(), Tenant: t, Quarantines: t.Quarantines}
 	}
 	return all[tenant]
@@ -53,7 +53,7 @@ func (w *write) expire(c *Expire) {
 		}
 	}
 	for _, x := range c.Blocks {
-		if w.StoredTenants.Get(x.Tenant) != nil {
+		if w.TenantEntry(x.Tenant) != nil {
 			ed := editors.of(w, x.Tenant)
 			ed.SetBlocksOf(x.Key.Flows, slices.DeleteFunc(ed.BlocksOf(x.Key.Flows), func(b *model.Block) bool { return b.BlockKey == x.Key && b.Timed == x.Timed }))
 		}

@@ -24,7 +24,7 @@ type ExpiryTurns struct {
 
 // Next returns the command to log now, or nil.
 func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
-	due := model.SortedSet(slices.Concat(s.GroupAgenda.TenantsDue(now), s.BlockAgenda.TenantsDue(now), s.DatedBlocks.TenantsDue(model.Time(s.Calendar().Until(now)))))
+	due := s.TenantsDue(now)
 	from, _ := slices.BinarySearch(due, x.last+1)
 	c, share := new(Expire), max(expiryWork/max(len(due), 1), leastExpiryWork)
 	for i, work := 0, 0; i < len(due) && work < expiryWork; i++ {
@@ -38,7 +38,7 @@ func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
 		}
 	}
 	if s.OwesLives() {
-		c.Committed = s.StoredLedger.Version()
+		c.Committed = s.Ledger().Version()
 	} else if c.Blocks == nil && c.Groups == nil {
 		return nil
 	}
@@ -47,8 +47,8 @@ func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
 
 // addBlocks leaves those that are due after the tenant's next rule, since a lift must not let a packet pass by a rule that was to end first.
 func (c *Expire) addBlocks(s *store.View, t id.Tenant, now model.Time, share int) (work int) {
-	rule, cal := s.GroupAgenda.Next(t), s.Calendar()
-	for _, blocks := range [...]*store.Agenda[*model.Block]{&s.BlockAgenda, &s.DatedBlocks} {
+	rule, cal := s.GroupAgenda().Next(t), s.Calendar()
+	for _, blocks := range s.BlockAgendas() {
 		for _, b := range blocks.Of(t) {
 			if b.End(cal) > now || work >= share {
 				break
@@ -62,7 +62,7 @@ func (c *Expire) addBlocks(s *store.View, t id.Tenant, now model.Time, share int
 }
 
 func (c *Expire) addGroups(s *store.View, t id.Tenant, now model.Time, share int) (work int) {
-	for at, due := range s.GroupAgenda.Of(t) {
+	for at, due := range s.GroupAgenda().Of(t) {
 		if at > now || work >= share {
 			break
 		}

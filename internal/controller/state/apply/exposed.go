@@ -16,7 +16,7 @@ func (w *write) noteAddresses(h *store.HostEntry, n *model.HostNote) {
 		exposed, sheltered, unreported := h.AddressesAfter(n)
 		changes, h.Unreported = w.setExposed(h, exposed, sheltered), unreported
 		if !unreported {
-			w.StoredLedger.SetUnlisted(h.ID, false)
+			w.Ledger().SetUnlisted(h.ID, false)
 		}
 	}
 	was := h.Resolvers
@@ -50,7 +50,7 @@ func (w *write) followRoute(host id.Host, was []policy.Addr) {
 	}
 	h := w.EditHost(host)
 	left := slices.DeleteFunc(was, func(a policy.Addr) bool { return slices.Contains(now, a) || slices.Contains(h.Exposed, a) })
-	w.StoredLedger.NoteMove()
+	w.Ledger().NoteMove()
 	w.touch(id.Fleet)
 	if changes := w.setExposed(h, h.Exposed, model.SortedSet(slices.Concat(h.Sheltered, left))); changes != nil {
 		w.record(id.Fleet, strings.Join(changes, ", and "), id.Fleet)
@@ -65,7 +65,7 @@ func (w *write) forgetExposed(h *store.HostEntry) {
 
 // closeReported has every host keep its VMs from the addresses that hosts now report.
 func (w *write) closeReported() (what []string) {
-	n := &w.Network
+	n := &w.Settings().Network
 	next := w.gather(n.Reported, w.Uncovered())
 	without := func(all, others []model.ReportedAddr) []model.ReportedAddr {
 		return slices.DeleteFunc(slices.Clone(all), func(r model.ReportedAddr) bool { return store.ReportedSince(others, r.Addr) != 0 })
@@ -79,7 +79,7 @@ func (w *write) closeReported() (what []string) {
 	}
 	if what != nil {
 		n.Reported = next
-		w.StoredLedger.SetOutside(w.Outside())
+		w.Ledger().SetOutside(w.Outside())
 	}
 	return what
 }
@@ -102,8 +102,8 @@ func (w *write) checkOutsidePools(c *model.Controller) *model.Error {
 
 // checkAllReported refuses a pool that may hold an address which a host has yet to report.
 func (w *write) checkAllReported(p policy.Prefix) *model.Error {
-	for _, host := range w.HostNames.Values() {
-		if h := w.StoredHosts.Get(host); h.Unreported {
+	for _, host := range w.HostsByName() {
+		if h := w.HostEntry(host); h.Unreported {
 			return model.Refuse(model.CodeConflict, "cidr", "%s may hold an address of host %s, which has yet to report all of its many: try again in a minute, with that host up", p, h.Name)
 		}
 	}

@@ -7,19 +7,20 @@ import (
 
 // hashRefusal leaves out the wording, so that a patch release may mend it.
 func (w *write) hashRefusal(err *model.Error) {
-	if w.StoredResults != 0 {
-		w.StoredResults = model.FingerprintOf(w.StoredResults, w.result.Version, w.result.Replayed, err.Code, err.Edit)
+	if w.Results() != 0 {
+		w.SetResults(model.FingerprintOf(w.Results(), w.result.Version, w.result.Replayed, err.Code, err.Edit))
 	}
 }
 
 // hashResult follows each command that is accepted.
 func (w *write) hashResult() {
-	if w.StoredResults == 0 { // It begins with all the records, so that replicas which have imported different ones find out.
-		w.StoredResults = w.Fingerprint()
+	if w.Results() == 0 { // It begins with all the records, so that replicas which have imported different ones find out.
+		w.SetResults(w.Fingerprint())
 		return
 	}
-	w.StoredResults = w.StoredResults.Then(fingerprint.Of(&w.result))
-	for _, e := range w.StoredLedger.Events().Edits {
-		w.StoredResults += fingerprint.Sum(e.Tenant).Then(fingerprint.Sum(e.Floor)).Then(fingerprint.Of(e.Ops))
+	sum := w.Results().Then(fingerprint.Of(&w.result))
+	for _, e := range w.Ledger().Events().Edits {
+		sum += fingerprint.Sum(e.Tenant).Then(fingerprint.Sum(e.Floor)).Then(fingerprint.Of(e.Ops))
 	}
+	w.SetResults(sum)
 }

@@ -10,7 +10,7 @@ import (
 // storeTaken stores what a change took and released.
 func (w *write) storeTaken(ed *change.Editor) {
 	if ed.Pools != nil {
-		w.Addresses.Pools = ed.Pools
+		w.Settings().Pools = ed.Pools
 	}
 	for _, diff := range ed.Floating.Diffs {
 		if diff.After != nil {
@@ -45,9 +45,7 @@ func (w *write) noteAttachment(was, now *model.VM) {
 
 func (w *write) releaseFloating(t *store.TenantEntry, a policy.Addr) {
 	doubted := w.Doubted(a)
-	w.Floating.Delete(w.Gen, a)
-	t.Floating.Delete(w.Gen, a)
-	t.Usage.Floating = t.Floating.Len()
-	p := w.Addresses.PoolOf(a)
+	w.DropFloating(t, a)
+	p := w.Settings().PoolOf(a)
 	p.Released = append(p.Released, model.Release{Addr: a, Tenant: t.ID, Version: w.version, Doubted: doubted, At: w.at})
 }

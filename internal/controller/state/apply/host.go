@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/place"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -36,7 +35,7 @@ func (w *write) enrolHost(e *EnrolHost) *model.Error {
 	if err := e.Capacity.Check(); err != nil {
 		return err
 	}
-	known := w.HostNames.Get(fold.Text(name))
+	known := w.HostIDNamed(name)
 	h := w.EditHost(known)
 	switch {
 	case h == nil:
@@ -58,13 +57,13 @@ func (w *write) enrolHost(e *EnrolHost) *model.Error {
 		return err
 	}
 	if h == nil {
-		known = change.Issue(w.View, &w.Issued.Hosts, 32, func(h id.Host) bool { return w.StoredHosts.Get(h) != nil })
+		known = change.Issue(w.View, &w.Settings().Issued.Hosts, 32, func(h id.Host) bool { return w.HostEntry(h) != nil })
 		w.StoreHost(model.Host{ID: known, Name: name, Rack: rack, Enrolled: w.at, Capacity: e.Capacity, Key: e.Key, Reassigned: w.version})
 	} else {
 		h.FormerKeys, h.CertificateEnds = w.keysOfSeats(h), 0
 		w.UpdateHost(h, func() { h.Key, h.Rack, h.Capacity, h.Enrolled, h.Revoked = e.Key, rack, e.Capacity, w.at, false })
 	}
-	w.StoredLedger.AddHost(known, rack)
+	w.Ledger().AddHost(known, rack)
 	if zone != "" {
 		w.setZone(w.EditHost(known), zone)
 	}
@@ -78,7 +77,7 @@ func (w *write) enrolHost(e *EnrolHost) *model.Error {
 // keysOfSeats returns the keys to keep as a revoked host is enrolled again. A machine that has a seat vouches until it
 // is told that it is revoked, which takes its key.
 func (w *write) keysOfSeats(h *store.HostEntry) [][32]byte {
-	if !w.StoredLedger.Sits(h.ID) {
+	if !w.Ledger().Sits(h.ID) {
 		return nil
 	}
 	return append(slices.Clone(h.FormerKeys), h.Key)
@@ -137,20 +136,20 @@ func (w *write) commitMoves(d *change.Draft, why string) (tenants []id.Tenant) {
 func (w *write) revokeHost(h *store.HostEntry) *model.Error {
 	if !h.Revoked {
 		w.record(id.Fleet, "revoke host "+h.Name)
-		w.StoredLedger.ReplaceSecret()
+		w.Ledger().ReplaceSecret()
 	}
 	w.UpdateHost(h, func() { h.Revoked, h.Suspended = true, false })
-	w.StoredLedger.Shut(h.ID)
+	w.Ledger().Shut(h.ID)
 	w.awaitDarkness(h)
 	w.followLease(h)
 	return nil
 }
 
 func (w *write) declareHostOff(h *store.HostEntry) *model.Error {
-	if !w.StoredLedger.Host(h.ID).Off {
+	if !w.Ledger().Host(h.ID).Off {
 		w.record(id.Fleet, "declare host "+h.Name+" off")
 	}
-	w.StoredLedger.DeclareOff(h.ID)
+	w.Ledger().DeclareOff(h.ID)
 	h.Unreported = false // Its addresses stay closed, since it would take calls at them from its next boot.
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
@@ -168,7 +167,7 @@ func (w *write) removeHost(h *store.HostEntry) *model.Error {
 		return err
 	}
 	addrs, natAddr := w.TunnelOf(h.ID), w.NATOf(h.ID)
-	if err := w.StoredLedger.RemoveHost(h.ID); err != nil {
+	if err := w.Ledger().RemoveHost(h.ID); err != nil {
 		return model.Refuse(model.CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
 	for _, d := range w.StagedAt(h.ID) {
@@ -176,28 +175,22 @@ func (w *write) removeHost(h *store.HostEntry) *model.Error {
 	}
 	w.dismiss(h)
 	w.releaseSnapshotsAt(h)
-	forgotten := h.Disks.Values()
+	forgotten := h.Disks()
 	for _, d := range forgotten {
 		w.StoreDisk(model.Diff[model.Disk]{Before: d})
 		w.markUnlisted(d.Tenant, d.VM)
 		w.followNotesOfDisk(d, nil)
 	}
 	w.followNotesOfHost(h.ID)
-	if h.Open() {
-		w.OpenHosts.Remove(w.Gen, store.SlotOf(&h.Host))
-	}
 	w.forgetExposed(h)
-	w.CountInZone(h.Zone, -1)
-	w.StoredSlowHosts.Delete(w.Gen, h.ID)
-	w.HostNames.Delete(w.Gen, fold.Text(h.Name))
-	w.StoredHosts.Delete(w.Gen, h.ID)
-	w.markWalls(w.StoredClock.Walls)
+	w.DropHost(h)
+	w.markWalls(w.Settings().Clock.Walls)
 	if h.Store.Census != 0 {
 		w.followCensus()
 	}
 	w.IndexAddresses(h.ID)
 	if !h.Revoked {
-		w.StoredLedger.ReplaceSecret()
+		w.Ledger().ReplaceSecret()
 	}
 	what := fmt.Sprintf("remove host %s (%s)", h.Name, h.ID)
 	if len(forgotten) > 0 {
@@ -219,14 +212,14 @@ func (w *write) dismiss(h *store.HostEntry) {
 	for _, waiting := range h.Darkening {
 		w.complete(id.Fleet, waiting)
 	}
-	if w.StoredRepository.Marker == h.ID {
+	if w.Settings().Repository.Marker == h.ID {
 		w.replaceMarker()
 	}
 }
 
 func (w *write) replaceMarker() {
-	if w.StoredRepository.Marked {
-		w.StoredRepository.Marker = 0
+	if w.Settings().Repository.Marked {
+		w.Settings().Repository.Marker = 0
 	} else {
 		w.chooseMarker(w.AnyHostForSnapshots())
 	}

@@ -29,7 +29,7 @@ func (w *write) noteStore(h *store.HostEntry, n *model.HostNote) {
 	w.followSnapshotsOfHost(h)
 	if h.Store.Lost != was.Lost {
 		w.followTransfersOfHost(h.ID)
-		for _, t := range w.StoredLedger.Host(h.ID).Tenants() { // A wait for a disk to grow may end with this.
+		for _, t := range w.Ledger().Host(h.ID).Tenants() { // A wait for a disk to grow may end with this.
 			w.touch(t)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -38,7 +37,7 @@ func (w *write) addImage(image model.Image) *model.Error {
 	} else if old != nil {
 		return nil
 	}
-	w.StoredImages.Set(w.Gen, fold.Text(image.Name), &image)
+	w.StoreImage(&image)
 	w.noteImageUse(image.SHA256)
 	w.record(id.Fleet, "add image "+image.Name)
 	return nil
@@ -49,10 +48,10 @@ func (w *write) removeImage(name string) *model.Error {
 	if image == nil {
 		return change.NoImage(name)
 	}
-	if n := w.ImageUses.Get(image.Name); n > 0 {
+	if n := w.ImageUses(image.Name); n > 0 {
 		return model.Refuse(model.CodeInUse, "image", "%d VMs use image %s; delete them first", n, image.Name)
 	}
-	w.StoredImages.Delete(w.Gen, fold.Text(name))
+	w.DropImage(name)
 	w.noteImageUse(image.SHA256)
 	w.record(id.Fleet, "remove image "+image.Name)
 	return nil
@@ -61,7 +60,7 @@ func (w *write) removeImage(name string) *model.Error {
 // changeImageURL leaves the URL out of the trail, since it may hold a credential.
 func (w *write) changeImageURL(image model.Image, url string) {
 	image.URL = url
-	w.StoredImages.Set(w.Gen, fold.Text(image.Name), &image)
+	w.StoreImage(&image)
 	w.reassignGuestHosts()
 	w.record(id.Fleet, "give image "+image.Name+" a new URL")
 }
@@ -71,19 +70,19 @@ const removalsKept = 8
 
 // noteImageUse tells hosts whether to drop their copies of an image, which another name may still stand for.
 func (w *write) noteImageUse(sum [32]byte) {
-	removed := slices.DeleteFunc(slices.Clone(w.RemovedImages), func(other [32]byte) bool { return other == sum })
-	if !slices.ContainsFunc(w.StoredImages.Values(), func(i *model.Image) bool { return i.SHA256 == sum }) {
+	removed := slices.DeleteFunc(slices.Clone(w.Settings().RemovedImages), func(other [32]byte) bool { return other == sum })
+	if !slices.ContainsFunc(w.AllImages(), func(i *model.Image) bool { return i.SHA256 == sum }) {
 		removed = append(removed[max(0, len(removed)+1-removalsKept):], sum)
 	}
-	if !slices.Equal(removed, w.RemovedImages) {
-		w.RemovedImages = removed
+	if !slices.Equal(removed, w.Settings().RemovedImages) {
+		w.Settings().RemovedImages = removed
 		w.reassignGuestHosts()
 	}
 }
 
 func (w *write) reassignGuestHosts() {
-	for _, h := range w.HostNames.Values() {
-		if w.StoredHosts.Get(h).Kind == vm.Guests {
+	for _, h := range w.HostsByName() {
+		if w.HostEntry(h).Kind == vm.Guests {
 			w.reassign(w.EditHost(h))
 		}
 	}

@@ -10,14 +10,14 @@ import (
 
 // raise brings the state to a revision, unless it is there already, and reports whether it has done so.
 func (w *write) raise(to revision.Number) bool {
-	if w.StoredLedger.Revision() >= to {
+	if w.Ledger().Revision() >= to {
 		return false
 	}
-	w.StoredLedger.Revise(to)
+	w.Ledger().Revise(to)
 	w.followLeases()
 	w.EncryptOldSnapshots()
 	w.askForZones()
-	w.StoredLedger.ReplaceSecret()
+	w.Ledger().ReplaceSecret()
 	return true
 }
 
@@ -32,7 +32,7 @@ func (w *write) upgrade(to revision.Number) {
 
 // followLeases notes that the upgrade has ended every host's session.
 func (w *write) followLeases() {
-	for _, h := range w.HostNames.Values() {
+	for _, h := range w.HostsByName() {
 		w.followLease(w.EditHost(h))
 	}
 }

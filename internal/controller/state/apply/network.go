@@ -36,12 +36,12 @@ func (w *write) decideNetwork(d *DecideNetwork) *model.Error {
 		return err
 	}
 	// A closure takes back every opening within it, so that it closes all that it names.
-	next := slices.DeleteFunc(slices.Clone(w.Network.Networks), func(n model.OutsideNetwork) bool {
+	next := slices.DeleteFunc(slices.Clone(w.Settings().Network.Networks), func(n model.OutsideNetwork) bool {
 		return n.Prefix == d.Prefix || !d.Forget && !d.Open && (n.Open || n.Suspended) && d.Prefix.Covers(n.Prefix)
 	})
 	verb := "close"
 	switch held := slices.IndexFunc(policy.PrivateBlocks[:], func(p policy.Prefix) bool { return p != d.Prefix && d.Prefix.Covers(p) }); {
-	case d.Forget && len(next) == len(w.Network.Networks):
+	case d.Forget && len(next) == len(w.Settings().Network.Networks):
 		return model.Refuse(model.CodeNotFound, "cidr", "%s has not been opened or closed: list the networks to see those that have", d.Prefix)
 	case d.Forget:
 		verb = "forget"
@@ -56,7 +56,7 @@ func (w *write) decideNetwork(d *DecideNetwork) *model.Error {
 		next = append(next, model.OutsideNetwork{Prefix: d.Prefix, Open: d.Open, Since: w.version, ClosesPools: !d.Open})
 	}
 	what := fmt.Sprintf("%s network %s", verb, d.Prefix)
-	for _, n := range w.Network.Networks {
+	for _, n := range w.Settings().Network.Networks {
 		if n.Prefix != d.Prefix && !slices.Contains(next, n) {
 			what += fmt.Sprintf(", and with it %s", n.Prefix)
 		}
@@ -68,9 +68,9 @@ func (w *write) decideNetwork(d *DecideNetwork) *model.Error {
 
 // setNetworks is the one way in which the list changes. An item that is new or altered must have the present version as Since.
 func (w *write) setNetworks(next []model.OutsideNetwork) {
-	n := &w.Network
+	n := &w.Settings().Network
 	n.Networks, n.FormerNetworks = next, appendEnded(n.FormerNetworks, n.Networks, next, w.version)
-	w.StoredLedger.SetOutside(w.Outside())
+	w.Ledger().SetOutside(w.Outside())
 	// The machines that a closed network has covered must now be barred one by one.
 	w.closeReported()
 	w.barUnjoinedHosts()
@@ -89,25 +89,25 @@ func appendEnded[T comparable](ended []model.Former[T], was, now []T, at id.Vers
 // All are open to every VM, since a guest keeps those of its last host when it moves.
 func (w *write) followResolvers(was, now []policy.Addr) (change string) {
 	listed := func(a policy.Addr) int {
-		return slices.IndexFunc(w.Network.Resolvers, func(r model.ReportedAddr) bool { return r.Addr == a })
+		return slices.IndexFunc(w.Settings().Network.Resolvers, func(r model.ReportedAddr) bool { return r.Addr == a })
 	}
 	if slices.Equal(was, now) || len(was) == 0 && !slices.ContainsFunc(now, func(a policy.Addr) bool { return listed(a) < 0 }) {
 		return "" // Most hosts name the same ones, and this spares each a visit to all the others.
 	}
-	next := w.gather(w.Network.Resolvers, func(h *store.HostEntry) []policy.Addr { return h.Resolvers })
-	n := &w.Network
+	next := w.gather(w.Settings().Network.Resolvers, func(h *store.HostEntry) []policy.Addr { return h.Resolvers })
+	n := &w.Settings().Network
 	if slices.Equal(next, n.Resolvers) {
 		return ""
 	}
 	n.Resolvers, n.FormerResolvers = next, appendEnded(n.FormerResolvers, n.Resolvers, next, w.version)
-	w.StoredLedger.SetOutside(w.Outside())
+	w.Ledger().SetOutside(w.Outside())
 	return "set the guests' resolvers, whose port 53 is open, to " + cmp.Or(strings.Join(namesOfReported(next), ", "), "none")
 }
 
 // gather lists, in order, the addresses that any host has reported. Those that were listed before keep their versions.
 func (w *write) gather(before []model.ReportedAddr, of func(*store.HostEntry) []policy.Addr) (all []model.ReportedAddr) {
 	var addrs []policy.Addr
-	for h := range w.StoredHosts.Values() {
+	for h := range w.EachHost() {
 		addrs = append(addrs, of(h)...)
 	}
 	for _, a := range model.SortedSet(addrs) {
@@ -139,7 +139,7 @@ func (w *write) setNetwork(set *SetNetwork) *model.Error {
 		if err := w.CheckMTU(*set.MTU); err != nil {
 			return err
 		}
-		w.StoredLedger.SetMTU(uint16(*set.MTU))
+		w.Ledger().SetMTU(uint16(*set.MTU))
 		what = append(what, fmt.Sprintf("the network's MTU to %d", *set.MTU))
 	}
 	if set.DNSZones != nil {
@@ -149,26 +149,28 @@ func (w *write) setNetwork(set *SetNetwork) *model.Error {
 		return model.Refuse(model.CodeInvalid, "", "there is nothing to set: give mtu, floating_rest_seconds or dns_zones")
 	}
 	if set.FloatingRest != nil {
-		w.Network.FloatingRest = set.FloatingRest
+		w.Settings().Network.FloatingRest = set.FloatingRest
 	}
 	w.record(id.Fleet, "set "+strings.Join(what, ", and "), id.Fleet)
 	return nil
 }
 
 func (w *write) delegate(d policy.Delegation) (what string) {
-	w.Network.Delegation, w.Network.ZonesUnnamed = d, false
-	w.StoredLedger.SetOutside(w.Outside())
+	w.Settings().Network.Delegation, w.Settings().Network.ZonesUnnamed = d, false
+	w.Ledger().SetOutside(w.Outside())
 	return "the operator's zones to " + cmp.Or(strings.Join(names.Domains(d.Zones), ", "), "none")
 }
 
 // askForZones is for a cluster from before release 0.6.0, whose hosts passed on any dotted name that no VM had.
-func (w *write) askForZones() { w.Network.ZonesUnnamed = len(w.Network.Resolvers) > 0 }
+func (w *write) askForZones() {
+	w.Settings().Network.ZonesUnnamed = len(w.Settings().Network.Resolvers) > 0
+}
 
 // publishPools follows a change of the pools, and the upgrade that made floating addresses public.
 func (w *write) publishPools() {
-	n := &w.Network
+	n := &w.Settings().Network
 	var next []model.OutsideNetwork
-	for _, p := range w.Addresses.Pools {
+	for _, p := range w.Settings().Pools {
 		if i := slices.Index(w.PublicPools(), p.Prefix); i >= 0 {
 			next = append(next, n.Public[i])
 		} else if p.Floating {
@@ -179,6 +181,6 @@ func (w *write) publishPools() {
 		return
 	}
 	n.Public, n.FormerPublic = next, appendEnded(n.FormerPublic, n.Public, next, w.version)
-	w.StoredLedger.SetFloatingPools(w.PublicPools())
-	w.StoredLedger.SetOutside(w.Outside())
+	w.Ledger().SetFloatingPools(w.PublicPools())
+	w.Ledger().SetOutside(w.Outside())
 }

@@ -3,7 +3,6 @@ package apply
 import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
-	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -12,14 +11,13 @@ const FailuresKept = 256
 
 // endCondition ends one, which has failed unless failure is nil.
 func (w *write) endCondition(key store.ConditionKey, failure *model.Failure) {
-	w.Operations.Conditions.Delete(w.Gen, key)
-	cow.Count(&w.Operations.OpenCount, w.Gen, key.Tenant, -1)
-	if op, _ := w.Operations.Find(key.Tenant, key.Version); failure != nil && op.Failure == nil {
+	w.CloseCondition(key)
+	if op, _ := w.FindOperation(key.Tenant, key.Version); failure != nil && op.Failure == nil {
 		op.Failure = failure
 		w.StoreOperation(op)
 	}
 	// A drain has its own copy, since the tenant's may be forgotten before the drain ends.
-	if drain, _ := w.Operations.Find(id.Fleet, key.Version); failure != nil && drain.Recorded && drain.Failure == nil {
+	if drain, _ := w.FindOperation(id.Fleet, key.Version); failure != nil && drain.Recorded && drain.Failure == nil {
 		drain.Failure = failure
 		w.StoreOperation(drain)
 	}
@@ -34,20 +32,20 @@ func (w *write) endCondition(key store.ConditionKey, failure *model.Failure) {
 
 // complete tells the trail of an operation whose last condition has ended.
 func (w *write) complete(t id.Tenant, v id.Version) {
-	op, _ := w.Operations.Find(t, v)
+	op, _ := w.FindOperation(t, v)
 	if !op.Recorded || w.IsOpen(t, v) {
 		return
 	}
 	op.Recorded = false
 	w.StoreOperation(op)
-	w.result.Records = append(w.result.Records, model.Record{Version: w.version, At: w.at, Tenant: t, Completes: v, Failure: w.Operations.FailureOf(t, v)})
+	w.result.Records = append(w.result.Records, model.Record{Version: w.version, At: w.at, Tenant: t, Completes: v, Failure: w.FailureOf(t, v)})
 }
 
 // forgetFailures drops a tenant's oldest beyond those that are kept, or all of them once it is deleted.
 // It spares those that still have open conditions, since the trail has yet to be told.
 func (w *write) forgetFailures(t id.Tenant) {
-	failed, kept := w.Operations.Failed.Get(t), FailuresKept
-	if t != id.Fleet && w.StoredTenants.Get(t) == nil {
+	failed, kept := w.FailedOperations(t), FailuresKept
+	if t != id.Fleet && w.TenantEntry(t) == nil {
 		kept = 0
 	}
 	for _, v := range failed[:max(0, len(failed)-kept)] {
@@ -55,7 +53,7 @@ func (w *write) forgetFailures(t id.Tenant) {
 			continue
 		}
 		w.StoreOperation(model.StoredOperation{Version: v, Tenant: t})
-		w.Operations.Forgotten = max(w.Operations.Forgotten, v)
+		w.Settings().ForgottenFailure = max(w.Settings().ForgottenFailure, v)
 		if owner := w.EditTenant(t); owner != nil {
 			owner.ForgottenFailure = max(owner.ForgottenFailure, v)
 		}
@@ -71,11 +69,11 @@ func (w *write) settleOperations() {
 		w.review(v)
 	}
 	// A condition can fail in the very command that opens it, and the write's answer must then still look at it.
-	w.result.WaitsForVMs = w.result.WaitsForVMs || w.IsOpen(id.Fleet, w.version) || w.Operations.FailureOf(id.Fleet, w.version) != nil
+	w.result.WaitsForVMs = w.result.WaitsForVMs || w.IsOpen(id.Fleet, w.version) || w.FailureOf(id.Fleet, w.version) != nil
 	for i := range w.result.Records {
 		r := &w.result.Records[i]
 		if r.IsEntry() && w.IsOpen(r.Tenant, w.version) {
-			op, _ := w.Operations.Find(r.Tenant, w.version)
+			op, _ := w.FindOperation(r.Tenant, w.version)
 			op.Recorded, r.WaitsForVMs = true, true
 			w.StoreOperation(op)
 		}

@@ -26,7 +26,7 @@ func (w *write) storeAsks(d *change.Draft) {
 
 func (w *write) addAsk(v *model.VM, a model.Ask) {
 	owed := model.Debt{VM: v.ID, Tenant: v.Tenant}
-	if earlier := w.Operations.Debt.Get(v.ID); earlier != nil {
+	if earlier := w.Debt(v.ID); earlier != nil {
 		owed = *earlier
 	}
 	if n := len(owed.Asks); n > 0 && owed.Asks[n-1].Version == a.Version {
@@ -40,17 +40,17 @@ func (w *write) addAsk(v *model.VM, a model.Ask) {
 
 // followDebt comes before an edit of a VM is stored. One that outdates a report of trouble makes that the earlier writes' outcome.
 func (w *write) followDebt(was, now *model.VM) {
-	if was == nil || w.Operations.Debt.Get(was.ID) == nil {
+	if was == nil || w.Debt(was.ID) == nil {
 		return
 	}
 	if why := w.ReportedTrouble(was); why != "" && (now == nil || now.Boot != was.Boot) {
 		w.abandon(was.ID, why)
 	}
-	if w.Operations.Debt.Get(was.ID) == nil {
+	if w.Debt(was.ID) == nil {
 		return
 	}
 	if now == nil {
-		owed := *w.Operations.Debt.Get(was.ID)
+		owed := *w.Debt(was.ID)
 		owed.Deleted = w.version
 		w.StoreDebt(&owed)
 	}
@@ -76,7 +76,7 @@ func (w *write) failTransferAsks(v id.VM, why string) {
 
 // endDebt ends some of the conditions on a VM.
 func (w *write) endDebt(v id.VM, ends func(model.Ask) bool, failure func(model.Ask) *model.Failure) {
-	owed := w.Operations.Debt.Get(v)
+	owed := w.Debt(v)
 	if owed == nil {
 		return
 	}
@@ -85,8 +85,7 @@ func (w *write) endDebt(v id.VM, ends func(model.Ask) bool, failure func(model.A
 	if len(rest.Asks) > 0 {
 		w.StoreDebt(&rest)
 	} else {
-		w.Operations.Debt.Delete(w.Gen, v)
-		w.UnlistDebt(owed)
+		w.DropDebt(owed)
 	}
 	for _, a := range owed.Asks {
 		if ends(a) {
@@ -97,30 +96,22 @@ func (w *write) endDebt(v id.VM, ends func(model.Ask) bool, failure func(model.A
 
 // reviewLater has a VM's conditions judged at the end of the command.
 func (w *write) reviewLater(v id.VM) {
-	if w.Operations.Debt.Get(v) != nil {
+	if w.Debt(v) != nil {
 		w.toReview = append(w.toReview, v)
 	}
 }
 
 // reviewNearlyPaid is reviewLater for the tenant's VMs that wait for nothing from their hosts, and for no rollout that is still pending.
-func (w *write) reviewNearlyPaid(t id.Tenant) { w.reviewAwaiting(t, 0, w.StoredLedger.Oldest(t)-1) }
+func (w *write) reviewNearlyPaid(t id.Tenant) { w.reviewAwaiting(t, 0, w.Ledger().Oldest(t)-1) }
 
 // reviewAwaiting is reviewLater for the tenant's nearly paid debts that await a version in a range.
 func (w *write) reviewAwaiting(t id.Tenant, first, last id.Version) {
-	if w.Operations.NearlyPaid.Len() == 0 {
-		return
-	}
-	for key := range w.Operations.NearlyPaid.From(model.DebtKey{Tenant: t, Awaits: first}) {
-		if key.Tenant != t || key.Awaits > last {
-			break
-		}
-		w.toReview = append(w.toReview, key.VM)
-	}
+	w.toReview = w.AppendNearlyPaid(w.toReview, t, first, last)
 }
 
 // review ends a VM's conditions if the log shows that it has done as it was last asked. Only logged facts count, so every replica agrees.
 func (w *write) review(target id.VM) {
-	owed, v := w.Operations.Debt.Get(target), w.FindVM(target)
+	owed, v := w.Debt(target), w.FindVM(target)
 	if owed == nil {
 		return
 	}
@@ -136,7 +127,7 @@ func (w *write) review(target id.VM) {
 			awaits = v.Placed
 		}
 	}
-	if w.StoredLedger.Enforced(owed.Tenant, awaits) {
+	if w.Ledger().Enforced(owed.Tenant, awaits) {
 		awaits = 0
 	}
 	if paid {
@@ -147,7 +138,7 @@ func (w *write) review(target id.VM) {
 			return nil
 		})
 		// The conditions of a transfer stay open, and must not go on awaiting a rollout that has ended.
-		nearlyPaid, owed = owed.NearlyPaid, w.Operations.Debt.Get(target)
+		nearlyPaid, owed = owed.NearlyPaid, w.Debt(target)
 	}
 	if owed != nil && (nearlyPaid != owed.NearlyPaid || awaits != owed.Awaits) {
 		next := *owed

@@ -26,26 +26,26 @@ func (w *write) addPool(p policy.Prefix, floating bool) *model.Error {
 	if i := slices.IndexFunc(w.ControllerIPs(), p.Contains); i >= 0 {
 		return model.Refuse(model.CodeConflict, "cidr", "%s holds %s, the address of a controller", p, w.ControllerIPs()[i])
 	}
-	for _, h := range w.HostNames.Values() {
+	for _, h := range w.HostsByName() {
 		for _, a := range w.AddressesOf(h) {
 			if p.Contains(a) {
-				return model.Refuse(model.CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.StoredHosts.Get(h).Name)
+				return model.Refuse(model.CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.HostEntry(h).Name)
 			}
 		}
 	}
 	if err := w.checkAllReported(p); err != nil {
 		return err
 	}
-	if len(w.Addresses.Pools) >= model.MaxPools {
+	if len(w.Settings().Pools) >= model.MaxPools {
 		return model.Refuse(model.CodeQuota, "", "there are %d pools already, which is the limit", model.MaxPools)
 	}
-	for _, old := range w.Addresses.Pools {
+	for _, old := range w.Settings().Pools {
 		if old.Prefix.IP().Overlaps(p.IP()) {
 			return model.Refuse(model.CodeConflict, "cidr", "%s overlaps the pool %s", p, old.Prefix)
 		}
 	}
-	w.Addresses.Pools = append(w.Addresses.Pools, model.Pool{Prefix: p, Added: w.version, Floating: floating})
-	w.StoredLedger.SetPools(w.PoolPrefixes())
+	w.Settings().Pools = append(w.Settings().Pools, model.Pool{Prefix: p, Added: w.version, Floating: floating})
+	w.Ledger().SetPools(w.PoolPrefixes())
 	w.publishPools()
 	w.IndexAllAddresses()
 	what := "add pool "
@@ -59,7 +59,7 @@ func (w *write) addPool(p policy.Prefix, floating bool) *model.Error {
 // removePool needs every address to be fit for another tenant. Rules may then allow it as the outside,
 // and a host that still had it for a VM would let that through the wall.
 func (w *write) removePool(prefix policy.Prefix) *model.Error {
-	a := &w.Addresses
+	a := &w.Settings().Addresses
 	i := slices.IndexFunc(a.Pools, func(p model.Pool) bool { return p.Prefix == prefix })
 	if i < 0 {
 		return model.Refuse(model.CodeNotFound, "cidr", "there is no pool %s: list them to see their blocks", prefix)
@@ -77,13 +77,13 @@ func (w *write) removePool(prefix policy.Prefix) *model.Error {
 	if cleared < p.Issued {
 		return model.Refuse(model.CodeInUse, "cidr", "hosts have yet to clear %d of the addresses of %s; try again shortly", p.Issued-cleared, prefix)
 	}
-	if w.StoredLedger.Held() {
+	if w.Ledger().Held() {
 		return model.Refuse(model.CodeInUse, "cidr", "after a restore or an upgrade no pool is removed until every host has rejoined or been declared off")
 	}
 	w.keepRests(p)
 	a.Pools, a.Freed = slices.Delete(a.Pools, i, i+1), freed
-	a.Former = append(a.Former, model.FormerPool{Prefix: prefix, Added: p.Added, Removed: w.version})
-	w.StoredLedger.SetPools(w.PoolPrefixes())
+	a.FormerPools = append(a.FormerPools, model.FormerPool{Prefix: prefix, Added: p.Added, Removed: w.version})
+	w.Ledger().SetPools(w.PoolPrefixes())
 	w.publishPools()
 	w.IndexAllAddresses()
 	w.record(id.Fleet, "remove pool "+prefix.String(), id.Fleet)

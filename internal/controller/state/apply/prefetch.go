@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/receipt"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
-	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -52,7 +51,7 @@ func (a *Applier) Prefetch(commands []*Command) {
 	p.pages.ReadVMs(s.View, p.reported, func(*store.Wanted, model.PackedVM) {})
 	p.readChanges(s)
 	p.readEdits(s.View)
-	p.sum += s.StoredLedger.Prefetch(p.places)
+	p.sum += s.Ledger().Prefetch(p.places)
 }
 
 func (p *prefetcher) list(c *Command) {
@@ -70,14 +69,14 @@ func (p *prefetcher) list(c *Command) {
 }
 
 func (p *prefetcher) readChanges(s *store.Txn) {
-	cow.GetEach(&s.StoredTokens, p.changes, func(c *changeAhead) model.TokenID { return c.Actor }, func(c *changeAhead, t *model.Token) { c.actor = t })
-	cow.GetEach(&s.StoredTenants, p.changes, func(c *changeAhead) id.Tenant { return c.Change.Tenant }, func(c *changeAhead, t *store.TenantEntry) { c.tenant = t })
+	store.EachToken(s.View, p.changes, func(c *changeAhead) model.TokenID { return c.Actor }, func(c *changeAhead, t *model.Token) { c.actor = t })
+	store.EachTenant(s.View, p.changes, func(c *changeAhead) id.Tenant { return c.Change.Tenant }, func(c *changeAhead, t *store.TenantEntry) { c.tenant = t })
 	for _, c := range p.changes {
-		p.sum += int(s.Requests.Seen.Peek(c.Request.Nonce))
+		p.sum += int(s.Requests().Seen.Peek(c.Request.Nonce))
 	}
 	for _, c := range p.changes {
 		if c.actor != nil && c.tenant != nil {
-			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.actor.Name) + c.tenant.Floating.Len() + len(c.tenant.Quarantines) + len(c.tenant.GroupRenames.List)
+			p.sum += int(c.actor.Expires) + int(c.actor.ID) + len(c.actor.Name) + c.tenant.Peek()
 		}
 	}
 	for i := range p.changes {
@@ -86,12 +85,12 @@ func (p *prefetcher) readChanges(s *store.Txn) {
 		}
 	}
 	for _, c := range p.changes {
-		p.sum += int(s.Receipts.ByKey.Peek(c.key))
+		p.sum += int(s.Receipts().ByKey.Peek(c.key))
 	}
 	// Under a steady load each new key ages the oldest recent one.
-	if chunks := s.Receipts.Recent.Chunks; len(chunks) > 0 {
+	if chunks := s.Receipts().Recent.Chunks; len(chunks) > 0 {
 		for i := range min(len(p.changes), len(chunks[0].Marks)) {
-			p.sum += int(s.Receipts.ByKey.Peek(receipt.KeyOf(chunks[0].At(i))))
+			p.sum += int(s.Receipts().ByKey.Peek(receipt.KeyOf(chunks[0].At(i))))
 		}
 	}
 }

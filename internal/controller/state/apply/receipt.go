@@ -17,7 +17,7 @@ func (w *write) once(c *Command, repeated, barred *model.Error) *model.Error {
 		return model.Refuse(model.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", model.MaxTextLength)
 	}
 	owner, key := w.actor.Tenant, receipt.ScopedKey(w.actor, c.IdempotencyKey)
-	if old := w.Receipts.LookUp(owner, key); old != nil {
+	if old := w.Receipts().LookUp(owner, key); old != nil {
 		// Moved to the back, so that it is newer than the date of every attempt sent before this answer.
 		old.Version = w.version
 		w.keep(owner, old)
@@ -38,7 +38,7 @@ func (w *write) once(c *Command, repeated, barred *model.Error) *model.Error {
 	}
 	undated := c.SentAfter == nil
 	if undated {
-		if err := w.Receipts.Undated.CheckRoom(owner); err != nil {
+		if err := w.Receipts().Undated.CheckRoom(owner); err != nil {
 			return err
 		}
 	}
@@ -60,7 +60,7 @@ func (w *write) once(c *Command, repeated, barred *model.Error) *model.Error {
 	}
 	w.keep(owner, &fresh)
 	if undated {
-		w.Receipts.Undated.Add(owner, fresh)
+		w.Receipts().Undated.Add(owner, fresh)
 	}
 	return err
 }
@@ -91,8 +91,8 @@ func (w *write) keep(owner id.Tenant, r *receipt.Receipt) {
 		refusal.Field, refusal.Message = model.Shorten(refusal.Field, model.MaxTextLength), model.Shorten(refusal.Message, model.MaxMessage)
 		r.Answer = cbor.ByteString(model.Marshal(refusal))
 	}
-	w.Receipts.Recent.Date(r.Version, w.at)
-	w.Receipts.AddRecent(owner, *r)
+	w.Receipts().Recent.Date(r.Version, w.at)
+	w.Receipts().AddRecent(owner, *r)
 }
 
 // LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.
@@ -114,7 +114,7 @@ func (w *write) settleKey(s *Settle) *model.Error {
 func (c *Command) keptDigest() uint64 { return ^c.Digest ^ c.QueryDigest }
 
 func (w *write) tickKeys() {
-	u := w.Receipts.Undated
+	u := w.Receipts().Undated
 	u.Ticks = append(u.Ticks, w.version)
 	if len(u.Ticks) >= model.KeyTicksKept {
 		for oldest, found := u.Turns.Min(); found && id.Version(oldest.Rank) < u.Ticks[0]; oldest, found = u.Turns.Min() {

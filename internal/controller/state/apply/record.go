@@ -18,7 +18,7 @@ func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *model.Rec
 	a := model.Awaited{Version: w.version, Tenants: awaits}
 	r.Waits = !w.IsEnforced(t, a)
 	if r.Waits {
-		w.Awaited.Set(w.Gen, t, append(w.Awaited.Get(t), a))
+		w.SetAwaited(t, append(w.Awaited(t), a))
 	}
 	r.Lag = w.lag(t)
 	w.touch(t)
@@ -29,18 +29,18 @@ func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *model.Rec
 // confirmRecords notes which of a tenant's records have come to be enforced.
 func (w *write) confirmRecords(t id.Tenant) {
 	var done []id.Version
-	for _, a := range w.Awaited.Get(t) {
+	for _, a := range w.Awaited(t) {
 		if w.IsEnforced(t, a) {
 			done = append(done, a.Version)
 		}
 	}
-	switch all := w.Awaited.Get(t); len(done) {
+	switch all := w.Awaited(t); len(done) {
 	case 0:
 		return
 	case len(all):
-		w.Awaited.Delete(w.Gen, t)
+		w.SetAwaited(t, nil)
 	default:
-		w.Awaited.Set(w.Gen, t, slices.DeleteFunc(slices.Clone(all), func(a model.Awaited) bool {
+		w.SetAwaited(t, slices.DeleteFunc(slices.Clone(all), func(a model.Awaited) bool {
 			_, isDone := slices.BinarySearch(done, a.Version)
 			return isDone
 		}))
@@ -49,7 +49,7 @@ func (w *write) confirmRecords(t id.Tenant) {
 }
 
 func (w *write) lag(t id.Tenant) id.Version {
-	switch waiting := w.Awaited.Get(t); {
+	switch waiting := w.Awaited(t); {
 	case len(waiting) == 0:
 		return 1
 	default:

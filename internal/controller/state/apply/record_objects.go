@@ -7,14 +7,12 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
-	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// objects is what is compared. Its containers never change once the state has taken a new generation.
+// objects is what is compared.
 type objects struct {
-	store.Fleet
-	tenants  cow.Map[id.Tenant, *store.TenantEntry]
+	*store.View
 	calendar model.Calendar
 }
 
@@ -24,11 +22,7 @@ func (c *Command) administers() bool {
 		c.OpenConsole == nil && c.CloseConsole == nil
 }
 
-func (w *write) keepObjects() *objects {
-	kept := &objects{w.Fleet, w.StoredTenants, w.Calendar()}
-	w.Gen = cow.Next()
-	return kept
-}
+func (w *write) keepObjects() *objects { return &objects{w.Mark(), w.Calendar()} }
 
 // shownObject is one object as the trail shows it. The zero value stands for none.
 type shownObject struct {
@@ -38,7 +32,7 @@ type shownObject struct {
 }
 
 func (w *write) recordObjects(before *objects) {
-	after, changes := &objects{w.Fleet, w.StoredTenants, before.calendar}, map[id.Tenant][]model.ObjectChange{}
+	after, changes := &objects{w.View, before.calendar}, map[id.Tenant][]model.ObjectChange{}
 	compare := func(kind string, was, now shownObject) {
 		c := model.ObjectChange{Kind: kind, Created: was.values == nil, Deleted: now.values == nil}
 		if c.Deleted {
@@ -53,39 +47,34 @@ func (w *write) recordObjects(before *objects) {
 			}
 		}
 	}
-	for _, key := range model.SortedSet(after.tenants.Written(&before.tenants)) {
-		if before.tenants.Get(key) != after.tenants.Get(key) {
-			compare("tenant", before.tenant(key), after.tenant(key))
-		}
+	written := w.WrittenSince(before.View)
+	for _, key := range written.Tenants {
+		compare("tenant", before.tenant(key), after.tenant(key))
 	}
-	for _, key := range model.SortedSet(after.StoredHosts.Written(&before.StoredHosts)) {
-		if before.StoredHosts.Get(key) != after.StoredHosts.Get(key) {
-			compare("host", before.host(key), after.host(key))
-		}
+	for _, key := range written.Hosts {
+		compare("host", before.host(key), after.host(key))
 	}
-	for _, key := range model.SortedSet(after.StoredTokens.Written(&before.StoredTokens)) {
-		if before.StoredTokens.Get(key) != after.StoredTokens.Get(key) {
-			compare("token", before.token(key), after.token(key))
-		}
+	for _, key := range written.Tokens {
+		compare("token", before.token(key), after.token(key))
 	}
-	for _, key := range model.SortedSet(after.StoredImages.Written(&before.StoredImages)) {
+	for _, key := range written.Images {
 		compare("image", before.image(key), after.image(key))
 	}
-	if before.StoredLimits != after.StoredLimits {
+	if before.OperatorLimits() != after.OperatorLimits() {
 		compare("limits", before.shownLimits(), after.shownLimits())
 	}
-	if before.StoredCertificate != after.StoredCertificate {
+	if before.APICertificate() != after.APICertificate() {
 		compare("certificate", before.shownAPICertificate(), after.shownAPICertificate())
 	}
-	if before.StoredRepository != after.StoredRepository {
+	if before.Repository() != after.Repository() {
 		compare("repository", before.shownRepository(), after.shownRepository())
 	}
-	if !slices.Equal(before.StoredControllers, after.StoredControllers) {
+	if !slices.Equal(before.Controllers(), after.Controllers()) {
 		for _, node := range model.SortedSet(append(before.nodes(), after.nodes()...)) {
 			compare("controller", before.controller(node), after.controller(node))
 		}
 	}
-	if !slices.Equal(before.Network.Networks, after.Network.Networks) {
+	if !slices.Equal(before.Network().Networks, after.Network().Networks) {
 		was, now := before.outsideNetworks(), after.outsideNetworks()
 		for _, cidr := range model.SortedSet(slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(now))) {
 			compare("network", was[cidr], now[cidr])
@@ -108,50 +97,50 @@ func (w *write) addObjects(changes map[id.Tenant][]model.ObjectChange) {
 }
 
 func (o *objects) tenant(key id.Tenant) shownObject {
-	if t := o.tenants.Get(key); t != nil {
+	if t := o.TenantEntry(key); t != nil {
 		return shownObject{key.String(), t.Name, t.Values(), []id.Tenant{key, id.Fleet}}
 	}
 	return shownObject{}
 }
 
 func (o *objects) host(key id.Host) shownObject {
-	if h := o.StoredHosts.Get(key); h != nil {
+	if h := o.HostEntry(key); h != nil {
 		return shownObject{key.String(), h.Name, h.Values(), []id.Tenant{id.Fleet}}
 	}
 	return shownObject{}
 }
 
 func (o *objects) token(key model.TokenID) shownObject {
-	if t := o.StoredTokens.Get(key); t != nil {
+	if t := o.Token(key); t != nil {
 		return shownObject{key.String(), t.Name, t.Values(o.calendar), []id.Tenant{t.Tenant}}
 	}
 	return shownObject{}
 }
 
 func (o *objects) image(key string) shownObject {
-	if image := o.StoredImages.Get(key); image != nil {
+	if image := o.Image(key); image != nil {
 		return shownObject{"", image.Name, image.Values(), []id.Tenant{id.Fleet}}
 	}
 	return shownObject{}
 }
 
 func (o *objects) nodes() (nodes []uint64) {
-	for _, c := range o.StoredControllers {
+	for _, c := range o.Controllers() {
 		nodes = append(nodes, c.Node)
 	}
 	return nodes
 }
 
 func (o *objects) controller(node uint64) shownObject {
-	if i, found := slices.BinarySearchFunc(o.StoredControllers, node, func(c *model.Controller, n uint64) int { return cmp.Compare(c.Node, n) }); found {
-		return shownObject{"", o.StoredControllers[i].Name, o.StoredControllers[i].Values(), []id.Tenant{id.Fleet}}
+	if i, found := slices.BinarySearchFunc(o.Controllers(), node, func(c *model.Controller, n uint64) int { return cmp.Compare(c.Node, n) }); found {
+		return shownObject{"", o.Controllers()[i].Name, o.Controllers()[i].Values(), []id.Tenant{id.Fleet}}
 	}
 	return shownObject{}
 }
 
 func (o *objects) outsideNetworks() map[string]shownObject {
 	byCIDR := map[string]shownObject{}
-	for _, n := range o.Network.Networks {
+	for _, n := range o.Network().Networks {
 		byCIDR[n.Prefix.String()] = shownObject{"", n.Prefix.String(), n.Values(), []id.Tenant{id.Fleet}}
 	}
 	return byCIDR
@@ -160,7 +149,7 @@ func (o *objects) outsideNetworks() map[string]shownObject {
 // awaitDarkness makes the operators' record of a command wait until a host has lost the leases that it has now.
 // The host passes traffic until then, so that is when its revocation takes hold.
 func (w *write) awaitDarkness(h *store.HostEntry) {
-	if len(w.StoredLedger.Host(h.ID).Sessions) == 0 {
+	if len(w.Ledger().Host(h.ID).Sessions) == 0 {
 		return
 	}
 	for i := range w.result.Records {
@@ -174,7 +163,7 @@ func (w *write) awaitDarkness(h *store.HostEntry) {
 // followDarkness completes those records, once the host has no session from before them.
 func (w *write) followDarkness(h *store.HostEntry) {
 	for len(h.Darkening) > 0 {
-		if sessions := w.StoredLedger.Host(h.ID).Sessions; len(sessions) > 0 && sessions[0].ID.Joined() < h.Darkening[0] {
+		if sessions := w.Ledger().Host(h.ID).Sessions; len(sessions) > 0 && sessions[0].ID.Joined() < h.Darkening[0] {
 			return
 		}
 		w.complete(id.Fleet, h.Darkening[0])

@@ -51,16 +51,16 @@ func (w *write) setRepository(c *SetRepository) *model.Error {
 	if err != nil {
 		return err
 	}
-	was := w.StoredRepository
+	was := w.Settings().Repository
 	moved := location.Address != was.Location.Address
-	w.StoredRepository.Location, w.StoredRepository.Version = location, w.version
+	w.Settings().Repository.Location, w.Settings().Repository.Version = location, w.version
 	what := "keep snapshots at " + location.Address
 	if c.Accept {
 		what += ", whatever that holds now"
 	}
 	w.record(id.Fleet, what)
 	newKeysInUse := !moved && !location.IsFolder() && w.SnapshotCount(model.SnapshotCreating) > 0
-	anew := c.Accept || !was.Marked || w.Snapshots.Stored == 0 && !newKeysInUse
+	anew := c.Accept || !was.Marked || w.NoSnapshotIsStored() && !newKeysInUse
 	if anew {
 		w.chooseMarker(w.AnyHostForSnapshots())
 	}
@@ -79,8 +79,8 @@ func (w *write) setRepository(c *SetRepository) *model.Error {
 
 // chooseMarker draws another mark, so that no two hosts ever put the same one in two places.
 func (w *write) chooseMarker(marker id.Host) {
-	was := w.StoredRepository
-	w.StoredRepository = model.Repository{Repository: vm.Repository{Location: was.Location, Mark: model.Mix(was.Mark^w.random()) | 1, Version: w.version}, Marker: marker}
+	was := w.Settings().Repository
+	w.Settings().Repository = model.Repository{Repository: vm.Repository{Location: was.Location, Mark: model.Mix(was.Mark^w.random()) | 1, Version: w.version}, Marker: marker}
 	if marker != 0 {
 		w.reassign(w.EditHost(marker))
 	}
@@ -88,7 +88,7 @@ func (w *write) chooseMarker(marker id.Host) {
 
 // followMarker follows any change in what a host can do.
 func (w *write) followMarker(h *store.HostEntry) {
-	switch r, found := &w.StoredRepository, w.RepositoryStatus(&h.Host); {
+	switch r, found := &w.Settings().Repository, w.RepositoryStatus(&h.Host); {
 	case r.Marked && h.ID != r.Marker && found.Version != 0:
 		r.Shared, r.Missed = r.Shared || !found.Unreached(), r.Missed || found.Unreached()
 	case r.Marked:
@@ -106,19 +106,19 @@ func (w *write) followMarker(h *store.HostEntry) {
 // relieveReaders passes sweeps from hosts that cannot write to one that can. It follows a change at a host that sweeps, which may be either.
 func (w *write) relieveReaders(changed id.Host) {
 	relieve := func(reader, writer id.Host) {
-		for _, s := range w.Snapshots.At(reader) {
+		for _, s := range w.SnapshotsAt(reader) {
 			if s.State == model.SnapshotDeleting && !s.Writing && !w.OnlyReadsRepository(writer) {
 				w.assignSweep(s, writer, 0)
 			}
 		}
 	}
 	if w.OnlyReadsRepository(changed) {
-		if w.Snapshots.WorkerAfter(changed-1) == changed {
+		if w.SnapshotWorkerAfter(changed-1) == changed {
 			relieve(changed, w.AnyHostForSnapshots())
 		}
 		return
 	}
-	for h := w.Snapshots.WorkerAfter(0); h != 0 && w.SnapshotCount(model.SnapshotDeleting) > 0; h = w.Snapshots.WorkerAfter(h) {
+	for h := w.SnapshotWorkerAfter(0); h != 0 && w.SnapshotCount(model.SnapshotDeleting) > 0; h = w.SnapshotWorkerAfter(h) {
 		if w.OnlyReadsRepository(h) {
 			relieve(h, changed)
 		}
@@ -126,8 +126,8 @@ func (w *write) relieveReaders(changed id.Host) {
 }
 
 func (o *objects) shownRepository() shownObject {
-	if o.StoredRepository.Version == 0 {
+	if o.Repository().Version == 0 {
 		return shownObject{}
 	}
-	return shownObject{"", "snapshots", o.StoredRepository.Values(), []id.Tenant{id.Fleet}}
+	return shownObject{"", "snapshots", new(o.Repository()).Values(), []id.Tenant{id.Fleet}}
 }

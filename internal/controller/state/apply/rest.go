@@ -25,10 +25,10 @@ func (w *write) restartRests(stopped model.Time) {
 		}
 		return uses
 	}
-	n := &w.Network
-	n.Unpooled, n.OfVMs, w.Addresses.Pools = restartAll(n.Unpooled), slices.Clone(n.OfVMs), slices.Clone(w.Addresses.Pools)
-	for i, p := range w.Addresses.Pools {
-		w.Addresses.Pools[i].Released = restartAll(p.Released)
+	n := &w.Settings().Network
+	n.Unpooled, n.OfVMs, w.Settings().Pools = restartAll(n.Unpooled), slices.Clone(n.OfVMs), slices.Clone(w.Settings().Pools)
+	for i, p := range w.Settings().Pools {
+		w.Settings().Pools[i].Released = restartAll(p.Released)
 	}
 	for i := range n.OfVMs {
 		restart(&n.OfVMs[i].At)
@@ -38,17 +38,17 @@ func (w *write) restartRests(stopped model.Time) {
 
 // rest records some uses, and forgets those whose rests have ended.
 func (w *write) rest(uses ...model.Release) {
-	kept := slices.DeleteFunc(slices.Concat(uses, w.Network.Unpooled), func(r model.Release) bool { return !w.RestingRanges(r, w.at) })
+	kept := slices.DeleteFunc(slices.Concat(uses, w.Settings().Network.Unpooled), func(r model.Release) bool { return !w.RestingRanges(r, w.at) })
 	slices.SortStableFunc(kept, func(a, b model.Release) int {
 		return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(w.RestLeft(b, w.at), w.RestLeft(a, w.at)))
 	})
 	kept = slices.CompactFunc(kept, func(a, b model.Release) bool { return a.Addr == b.Addr })
-	w.Network.Unpooled = append([]model.Release(nil), kept...) // An empty list must be stored as none.
+	w.Settings().Network.Unpooled = append([]model.Release(nil), kept...) // An empty list must be stored as none.
 }
 
 // keepRests comes before a pool's removal.
 func (w *write) keepRests(p model.Pool) {
-	n := &w.Network
+	n := &w.Settings().Network
 	if !p.Floating && p.Issued > 0 {
 		n.OfVMs = slices.DeleteFunc(slices.Clone(n.OfVMs), func(r model.RestingRange) bool { return !w.RestingRanges(model.Release{At: r.At}, w.at) })
 		n.OfVMs = append(n.OfVMs, model.RestingRange{First: p.Prefix.Addr, Last: p.Prefix.Addr + policy.Addr(p.Issued-1), At: w.at})
@@ -67,10 +67,10 @@ func (w *write) followNAT(host id.Host, was, inBackup policy.Addr) {
 		return last.Host != host && w.RestingRanges(last, w.at) || w.RestingRanges(model.Release{At: w.LeftByVMs(a)}, w.at)
 	}
 	// An address that a restored backup does not show as this host's may have been another's since.
-	forgotten := now != inBackup && w.Network.Restored != 0 &&
-		(w.StoredLedger.Restoring() || w.Rested(w.Network.Restored, w.at) < store.LeastNATRest)
+	forgotten := now != inBackup && w.Settings().Network.Restored != 0 &&
+		(w.Ledger().Restoring() || w.Rested(w.Settings().Network.Restored, w.at) < store.LeastNATRest)
 	if now != 0 && (wasAnothers(now) || forgotten) {
-		w.StoredLedger.RestNAT(host)
+		w.Ledger().RestNAT(host)
 	}
 	if was != 0 {
 		left := model.Release{Addr: was, At: w.at, NAT: true}
@@ -87,8 +87,8 @@ func (w *write) restFromConfirmation(confirmed []rollout.Mark) {
 		return
 	}
 	oldest := slices.MinFunc(confirmed, func(a, b rollout.Mark) int { return cmp.Compare(a.Version, b.Version) }).Version
-	for i := range w.Addresses.Pools {
-		p, shared := &w.Addresses.Pools[i], true
+	for i := range w.Settings().Pools {
+		p, shared := &w.Settings().Pools[i], true
 		for j, r := range slices.Backward(p.Released) {
 			if r.Version < oldest {
 				break
@@ -105,5 +105,5 @@ func (w *write) restFromConfirmation(confirmed []rollout.Mark) {
 
 // restAll follows a restore, and the end of its hold.
 func (w *write) restAll() {
-	w.Network.Restored = w.at
+	w.Settings().Network.Restored = w.at
 }

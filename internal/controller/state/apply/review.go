@@ -29,20 +29,20 @@ type Suspend struct {
 // suspendAll closes all that the backup allowed.
 func (w *write) suspendAll(c *Suspend) {
 	closed := model.Quarantine{ByOperator: true, ByRestore: true, Since: w.at, Reason: "closed since a restore from a backup, until the operator has reviewed it"}
-	for _, key := range w.TenantNames.Values() {
+	for _, key := range w.TenantsByName() {
 		if t := w.EditTenant(key); !t.AwaitsReview() {
 			w.setQuarantines(t, append(slices.Clone(t.Quarantines), closed))
 		}
 	}
 	var resolvers []policy.Addr
-	for _, key := range w.HostNames.Values() {
+	for _, key := range w.HostsByName() {
 		h := w.EditHost(key)
 		h.Suspended = !h.Revoked
 		// It names its present ones once it is resumed.
 		resolvers, h.Resolvers = append(resolvers, h.Resolvers...), nil
 	}
 	w.followResolvers(resolvers, nil)
-	for _, t := range store.ByKey(&w.StoredTokens) {
+	for _, t := range w.AllTokens() {
 		if t.Hash != c.Spared {
 			w.MarkToken(t, func(t *model.Token) { t.Suspended = true })
 		}
@@ -59,7 +59,7 @@ func (w *write) setQuarantines(t *store.TenantEntry, list []model.Quarantine) {
 	ed := &change.Editor{Draft: w.newDraft(), Tenant: t, Quarantines: list}
 	was, ops := t.Quarantines, ed.Effect().Of(t.ID)
 	ed.WithholdRules(ops)
-	w.StoredLedger.Change(t.ID, *ops)
+	w.Ledger().Change(t.ID, *ops)
 	if len(*ops) == 0 {
 		w.follow(t.ID)
 	}
@@ -81,12 +81,12 @@ func (w *write) suspendNetworks(suspend bool, chosen func(model.OutsideNetwork) 
 		}
 		return next
 	}
-	next := alter(w.Network.Networks, chosen)
-	public := alter(w.Network.Public, func(p model.OutsideNetwork) bool {
+	next := alter(w.Settings().Network.Networks, chosen)
+	public := alter(w.Settings().Network.Public, func(p model.OutsideNetwork) bool {
 		return chosen(p) && !w.ClosedSince(p)
 	})
 	if altered != nil {
-		n := &w.Network
+		n := &w.Settings().Network
 		n.Public, n.FormerPublic = public, appendEnded(n.FormerPublic, n.Public, public, w.version)
 		w.setNetworks(next)
 	}
@@ -116,9 +116,9 @@ func (w *write) resume(c *Resume) *model.Error {
 	}
 	var kept []*model.Token
 	for _, key := range c.Tokens {
-		if t := w.TokensToReview.Get(key); t != nil {
+		if t := w.TokenToReview(key); t != nil {
 			// A restore suspends every token, so to resume one says nothing of who made it.
-			stillUnknown := t.MakerUnknown && t.Suspended && w.StoredLedger.RestoredAt() != 0
+			stillUnknown := t.MakerUnknown && t.Suspended && w.Ledger().RestoredAt() != 0
 			w.MarkToken(t, func(t *model.Token) { t.Suspended, t.MakerUnknown = false, stillUnknown })
 			kept = append(kept, t)
 		}
@@ -132,12 +132,12 @@ func (w *write) resume(c *Resume) *model.Error {
 
 func (w *write) checkResumed(c *Resume) *model.Error {
 	for _, t := range c.Tenants {
-		if w.StoredTenants.Get(t) == nil {
+		if w.TenantEntry(t) == nil {
 			return change.NoTenant(t)
 		}
 	}
 	for _, h := range c.Hosts {
-		if w.StoredHosts.Get(h) == nil {
+		if w.HostEntry(h) == nil {
 			return place.NoHost(h)
 		}
 	}
@@ -158,7 +158,7 @@ func (w *write) checkResumed(c *Resume) *model.Error {
 // suspendPossibleChildren follows a revocation. Any older token that reached as far may have made one whose maker is unknown.
 func (w *write) suspendPossibleChildren(gone []*model.Token) {
 	var suspended []*model.Token
-	for _, t := range w.TokensToReview.Values() {
+	for _, t := range w.TokensToReview() {
 		mayHaveMade := func(maker *model.Token) bool { return maker.Reaches(t.Tenant) && maker.Created <= t.Created }
 		if !t.MakerUnknown || !slices.ContainsFunc(gone, mayHaveMade) {
 			continue

@@ -17,14 +17,14 @@ import (
 
 // doubtFloating follows a restore.
 func (w *write) doubtFloating() {
-	for _, f := range store.ByKey(&w.Floating) {
+	for _, f := range w.AllFloating() {
 		doubted := *f
-		doubted.Doubted, w.Network.Doubts = true, true
+		doubted.Doubted, w.Settings().Network.Doubts = true, true
 		w.StoreFloating(&doubted)
 	}
-	w.Network.Unpooled, w.Addresses.Pools = doubtReleases(w.Network.Unpooled), w.Pools()
-	for i, p := range w.Addresses.Pools {
-		w.Addresses.Pools[i].Released = doubtReleases(p.Released)
+	w.Settings().Network.Unpooled, w.Settings().Pools = doubtReleases(w.Settings().Network.Unpooled), w.Pools()
+	for i, p := range w.Settings().Pools {
+		w.Settings().Pools[i].Released = doubtReleases(p.Released)
 	}
 }
 
@@ -63,7 +63,7 @@ func (w *write) clearDoubt(a policy.Addr) {
 
 // judgeFloating follows a host's join, which says whether it has had its floating addresses all along.
 func (w *write) judgeFloating(h *store.HostEntry, kept bool) {
-	if !w.Network.Doubts {
+	if !w.Settings().Network.Doubts {
 		return
 	}
 	detached := map[id.VM]policy.Addr{}
@@ -98,9 +98,9 @@ func (w *write) noteArrival(was, now *model.VM) {
 // followReturns comes with each VM's diff.
 func (w *write) followReturns(was, now *model.VM) {
 	switch {
-	case !w.Network.Doubts || was == nil:
+	case !w.Settings().Network.Doubts || was == nil:
 	case now == nil:
-		for _, f := range w.StoredTenants.Get(was.Tenant).Floating.Values() {
+		for _, f := range w.TenantEntry(was.Tenant).Floating() {
 			if f.Returns == was.ID {
 				w.forsake(f)
 			}
@@ -114,7 +114,7 @@ func (w *write) returnFloating() {
 	if !w.FloatingHasRested(w.at) {
 		return
 	}
-	rested := slices.DeleteFunc(store.ByKey(&w.Floating), func(f *model.Floating) bool { return !f.Doubted })
+	rested := slices.DeleteFunc(w.AllFloating(), func(f *model.Floating) bool { return !f.Doubted })
 	attached := map[id.VM]policy.Addr{}
 	for _, f := range rested[:min(len(rested), model.MaxResumed)] {
 		if v := w.FindVM(f.Returns); v != nil {
@@ -124,7 +124,7 @@ func (w *write) returnFloating() {
 		}
 		w.clearDoubt(f.Addr)
 	}
-	w.Network.Doubts = len(rested) > model.MaxResumed
+	w.Settings().Network.Doubts = len(rested) > model.MaxResumed
 	w.setFloating(attached, "give back floating addresses, which have rested since the restore")
 }
 

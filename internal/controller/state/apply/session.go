@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // SessionStep is one step in the life of a session of the actor's.
@@ -68,7 +67,7 @@ func (w *write) endSession(hash [32]byte) *model.Error {
 
 // endAllSessions follows a restore, since a link may have been used, or a session ended, after the backup was taken.
 func (w *write) endAllSessions() {
-	for _, t := range store.ByKey(&w.StoredTokens) {
+	for _, t := range w.AllTokens() {
 		if t.Sessions != nil {
 			w.setSessions(t, nil)
 		}

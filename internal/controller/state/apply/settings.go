@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -18,24 +17,24 @@ func (w *write) setAPICertificate(c *SetAPICertificate) *model.Error {
 	switch {
 	case c.Certificate != nil:
 		w.record(id.Fleet, "serve the API with a certificate for "+strings.Join(c.Certificate.Names, ", "))
-	case w.StoredCertificate == nil:
+	case w.Settings().APICertificate == nil:
 		return model.NoAPICertificate()
 	default:
 		w.record(id.Fleet, "remove the API's certificate")
 	}
-	w.StoredCertificate = c.Certificate
+	w.Settings().APICertificate = c.Certificate
 	return nil
 }
 
 func (o *objects) shownAPICertificate() shownObject {
-	if o.StoredCertificate == nil {
+	if o.APICertificate() == nil {
 		return shownObject{}
 	}
-	return shownObject{"", "api", o.StoredCertificate.Values(), []id.Tenant{id.Fleet}}
+	return shownObject{"", "api", o.APICertificate().Values(), []id.Tenant{id.Fleet}}
 }
 
 func (o *objects) shownLimits() shownObject {
-	return shownObject{"", "default", model.Values{}.Limits(o.StoredLimits), []id.Tenant{id.Fleet}}
+	return shownObject{"", "default", model.Values{}.Limits(o.OperatorLimits()), []id.Tenant{id.Fleet}}
 }
 
 func (w *write) setDefaultLimits(p *change.LimitsPatch) *model.Error {
@@ -43,10 +42,10 @@ func (w *write) setDefaultLimits(p *change.LimitsPatch) *model.Error {
 		return err
 	}
 	was := w.DefaultLimits()
-	p.ApplyTo(&w.StoredLimits)
+	p.ApplyTo(&w.Settings().DefaultLimits)
 	w.record(id.Fleet, "set the default limits of VMs")
 	if w.DefaultLimits() != was {
-		for _, h := range store.ByKey(&w.StoredHosts) {
+		for _, h := range w.AllHosts() {
 			w.reassign(w.EditHost(h.ID))
 		}
 	}

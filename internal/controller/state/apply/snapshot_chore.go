@@ -38,10 +38,7 @@ func (w *write) sweepAgainLater(swept *model.DiskSnapshot) {
 func (w *write) limitChores(t id.Tenant) {
 	var count int
 	var oldest *model.Chore
-	for _, c := range w.Snapshots.Chores.All.From(t.String() + "/") {
-		if c.Series.Tenant != t {
-			break
-		}
+	for c := range w.ChoresOf(t) {
 		if c.Plain != 0 {
 			continue
 		}
@@ -57,14 +54,14 @@ func (w *write) limitChores(t id.Tenant) {
 func (w *write) beginChores() {
 	random := w.random()
 	for _, c := range w.ChoresToBegin(w.at) {
-		for c.Job.ID == 0 || w.Snapshots.All.Get(c.Job.ID) != nil {
+		for c.Job.ID == 0 || w.FindSnapshot(c.Job.ID) != nil {
 			random = model.Mix(random)
 			c.Job = vm.SnapshotJob{ID: id.Snapshot(random | 1), Task: vm.SweepAgain}
 		}
 		if c.Plain != 0 {
 			c.Job.Task = vm.EncryptSeries
 		}
-		w.changeChore(model.Diff[model.Chore]{Before: w.Snapshots.Chores.All.Get(c.Series.Folder()), After: c})
+		w.changeChore(model.Diff[model.Chore]{Before: w.ChoreOf(c.Series), After: c})
 	}
 }
 
@@ -89,7 +86,7 @@ func (w *write) endChore(was *model.Chore, failure string, blamed id.Version) {
 
 // callOffChoreAt leaves a host's chore due, if it has one.
 func (w *write) callOffChoreAt(h id.Host) {
-	if was := w.Snapshots.Chores.InHand.Get(h); was != nil {
+	if was := w.ChoreAt(h); was != nil {
 		now := *was
 		now.Host, now.Job = 0, vm.SnapshotJob{}
 		w.changeChore(model.Diff[model.Chore]{Before: was, After: &now})
@@ -97,7 +94,7 @@ func (w *write) callOffChoreAt(h id.Host) {
 }
 
 func (w *write) callOffChores() {
-	for _, h := range w.Snapshots.Chores.InHand.Keys() {
+	for _, h := range w.HostsWithChores() {
 		w.callOffChoreAt(h)
 	}
 }

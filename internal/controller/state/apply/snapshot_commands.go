@@ -28,7 +28,7 @@ func (c *CreateSnapshot) check() *model.Error {
 }
 
 func (w *write) createSnapshot(c *CreateSnapshot) *model.Error {
-	t, v := w.StoredTenants.Get(c.Tenant), w.VM(c.Tenant, c.VM)
+	t, v := w.TenantEntry(c.Tenant), w.VM(c.Tenant, c.VM)
 	switch {
 	case t == nil || !w.actor.Reaches(c.Tenant):
 		return change.NoTenant(c.Tenant)
@@ -43,7 +43,7 @@ func (w *write) createSnapshot(c *CreateSnapshot) *model.Error {
 		return err
 	}
 	s := w.newSnapshot(v, strings.TrimSpace(c.Name))
-	failed := slices.DeleteFunc(w.Snapshots.OfVM(v.ID), func(s *model.DiskSnapshot) bool { return s.State != model.SnapshotFailed })
+	failed := slices.DeleteFunc(w.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool { return s.State != model.SnapshotFailed })
 	if other := w.DiskSnapshot(t.ID, model.SnapshotRef{Name: s.Name}); other != nil && other.State != model.SnapshotDeleting && !slices.Contains(failed, other) {
 		return model.Refuse(model.CodeNameTaken, "name", "there is a snapshot called %s already", other.Name)
 	}
@@ -62,10 +62,10 @@ func (w *write) createSnapshot(c *CreateSnapshot) *model.Error {
 
 func (w *write) newSnapshot(v *model.VM, name string) *model.DiskSnapshot {
 	s := &model.DiskSnapshot{
-		Tenant: v.Tenant, Name: name, State: model.SnapshotCreating, Created: w.at, Epoch: w.StoredLedger.Epoch(), Version: w.version,
+		Tenant: v.Tenant, Name: name, State: model.SnapshotCreating, Created: w.at, Epoch: w.Ledger().Epoch(), Version: w.version,
 		VM: v.ID, VMName: v.Name, Groups: v.Groups, Disk: v.Disk, SizeMiB: v.DiskMiB, Host: v.Host, Writing: true,
 	}
-	for random := w.random(); s.ID == 0 || w.Snapshots.All.Get(s.ID) != nil; random = model.Mix(random) {
+	for random := w.random(); s.ID == 0 || w.FindSnapshot(s.ID) != nil; random = model.Mix(random) {
 		s.ID = id.Snapshot(random | 1)
 	}
 	if name == "" {
@@ -89,14 +89,14 @@ type DeleteSnapshot struct {
 }
 
 func (w *write) deleteSnapshot(c *DeleteSnapshot) *model.Error {
-	if w.StoredTenants.Get(c.Tenant) == nil || !w.actor.Reaches(c.Tenant) {
+	if w.TenantEntry(c.Tenant) == nil || !w.actor.Reaches(c.Tenant) {
 		return change.NoTenant(c.Tenant)
 	}
 	s, err := w.SnapshotFor(w.actor.Scope, c.Tenant, c.Snapshot)
 	if err != nil {
 		return err
 	}
-	if n := w.SnapshotReaders.Get(s.ID); n > 0 {
+	if n := w.SnapshotReaders(s.ID); n > 0 {
 		return model.Refuse(model.CodeInUse, "snapshot", "%d VMs have yet to get their disks from snapshot %s; start any that are stopped, and wait for that, or delete them", n, s.Name)
 	}
 	w.result.Snapshot = s.ID

@@ -10,7 +10,7 @@ import (
 // noteDamage follows a host's word on why it cannot make a disk.
 func (w *write) noteDamage(d *model.Disk, why vm.Signs) {
 	if doubtCastBy[why] != "" && d.ReadsSnapshot() {
-		w.markDamaged(w.Snapshots.All.Get(d.Snapshot), why)
+		w.markDamaged(w.FindSnapshot(d.Snapshot), why)
 	}
 }
 
@@ -26,7 +26,7 @@ var doubtCastBy = map[vm.Signs]string{vm.SnapshotDamaged: MaybeDamaged, vm.Snaps
 // Damage that is known already casts no new doubt on a snapshot that has been restored since.
 func (w *write) markDamaged(damaged *model.DiskSnapshot, finding vm.Signs) {
 	known := damaged.Signs.Has(finding | vm.SnapshotDamaged)
-	for _, s := range w.Snapshots.SeriesOf(damaged) {
+	for _, s := range w.SeriesOf(damaged) {
 		suspect := *s
 		suspect.Suspect = true
 		switch {
@@ -57,7 +57,7 @@ const MaybeLost = "the operator has since accepted a repository that may lack it
 // doubtSnapshots is for a repository that is accepted as it is. No owner may go on counting on a snapshot that is gone.
 func (w *write) doubtSnapshots() {
 	var doubted []*model.DiskSnapshot
-	for _, s := range w.Snapshots.Listed.All() {
+	for _, s := range w.SnapshotsByName() {
 		if s.State == model.SnapshotReady {
 			doubted = append(doubted, new(*s))
 		}
@@ -73,7 +73,7 @@ func (w *write) doubtSnapshots() {
 
 // noteSound follows a disk's having been made. The repository may have been mended since its snapshot was found damaged.
 func (w *write) noteSound(d *model.Disk) {
-	if s := w.Snapshots.All.Get(d.Snapshot); s != nil && s.State == model.SnapshotReady && s.Problem != "" {
+	if s := w.FindSnapshot(d.Snapshot); s != nil && s.State == model.SnapshotReady && s.Problem != "" {
 		sound := *s
 		sound.Problem, sound.Signs, sound.Damaged = "", 0, 0
 		w.putSnapshot(&sound)

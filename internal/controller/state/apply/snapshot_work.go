@@ -13,7 +13,7 @@ import (
 
 // putSnapshot tells the hosts whose orders it changes.
 func (w *write) putSnapshot(now *model.DiskSnapshot) {
-	w.changeSnapshot(model.Diff[model.DiskSnapshot]{Before: w.Snapshots.All.Get(now.ID), After: now})
+	w.changeSnapshot(model.Diff[model.DiskSnapshot]{Before: w.FindSnapshot(now.ID), After: now})
 }
 
 func (w *write) changeSnapshot(diff model.Diff[model.DiskSnapshot]) {
@@ -35,7 +35,7 @@ func (w *write) tellHostOf(s *model.DiskSnapshot) {
 
 // followSeries tells those who sweep a snapshot's series that what they must keep has changed.
 func (w *write) followSeries(of *model.DiskSnapshot) {
-	for _, s := range w.Snapshots.SeriesOf(of) {
+	for _, s := range w.SeriesOf(of) {
 		w.tellHostOf(s)
 	}
 }
@@ -50,7 +50,7 @@ func (w *write) retireSnapshot(s *model.DiskSnapshot) {
 	retired.State, retired.Problem, retired.Signs = model.SnapshotDeleting, "", 0
 	if !s.Writing {
 		retired.Host = w.SweeperFor(s)
-	} else if !w.Sweeps(w.StoredHosts.Get(s.Host)) {
+	} else if !w.Sweeps(w.HostEntry(s.Host)) {
 		retired.Problem, retired.Signs = vm.WriterAway.String(), vm.WriterAway
 	}
 	w.putSnapshot(&retired)
@@ -67,7 +67,7 @@ func (w *write) failSnapshot(s *model.DiskSnapshot, why string) {
 func (w *write) completeSnapshot(s *model.DiskSnapshot, stored vm.Stored) {
 	ready, what := *s, fmt.Sprintf("%s is stored", s)
 	ready.State, ready.Stored, ready.Host, ready.Writing = model.SnapshotReady, stored, 0, false
-	if parent := w.Snapshots.All.Get(s.Parent); parent != nil && stored.ParentDamaged {
+	if parent := w.FindSnapshot(s.Parent); parent != nil && stored.ParentDamaged {
 		w.markDamaged(parent, vm.SnapshotDamaged)
 		ready.Suspect = true
 		what += fmt.Sprintf(", and the earlier %s is damaged", parent)
@@ -80,7 +80,7 @@ func (w *write) completeSnapshot(s *model.DiskSnapshot, stored vm.Stored) {
 }
 
 func (w *write) endCapture(s *model.DiskSnapshot, what string) {
-	w.toAdvance = append(w.toAdvance, w.Snapshots.All.Get(s.ID).Host) // The VM's move has waited for this.
+	w.toAdvance = append(w.toAdvance, w.FindSnapshot(s.ID).Host) // The VM's move has waited for this.
 	w.putSnapshot(s)
 	w.followSeries(s)
 	w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, what})
@@ -111,12 +111,12 @@ func (w *write) failCaptureOf(v *model.VM) {
 
 // followSnapshotsOfHost follows any change in whether a host reaches its store or the repository.
 func (w *write) followSnapshotsOfHost(h *store.HostEntry) {
-	if w.StoredRepository.Version == 0 {
+	if w.Settings().Repository.Version == 0 {
 		return
 	}
 	w.followMarker(h)
 	if w.Sweeps(h) {
-		for _, s := range slices.Concat(w.Snapshots.At(0), w.Snapshots.At(h.ID)) {
+		for _, s := range slices.Concat(w.SnapshotsAt(0), w.SnapshotsAt(h.ID)) {
 			if s.Host == 0 || s.Signs.Has(vm.WriterAway) {
 				w.assignSweep(s, h.ID, 0)
 			}
@@ -125,11 +125,11 @@ func (w *write) followSnapshotsOfHost(h *store.HostEntry) {
 		return
 	}
 	w.callOffChoreAt(h.ID)
-	if w.StoredLedger.Host(h.ID).Off {
+	if w.Ledger().Host(h.ID).Off {
 		w.endWritesOf(h)
 	}
 	other := sync.OnceValue(w.AnyHostForSnapshots)
-	for _, s := range w.Snapshots.At(h.ID) {
+	for _, s := range w.SnapshotsAt(h.ID) {
 		switch {
 		case s.State == model.SnapshotDeleting && s.Writing:
 			w.assignSweep(s, h.ID, vm.WriterAway)
@@ -151,7 +151,7 @@ func (w *write) assignSweep(s *model.DiskSnapshot, to id.Host, signs vm.Signs) {
 
 // endWritesOf takes the operator's word that a host has stopped, so that any other may sweep what it wrote.
 func (w *write) endWritesOf(h *store.HostEntry) {
-	for _, s := range w.Snapshots.At(h.ID) {
+	for _, s := range w.SnapshotsAt(h.ID) {
 		if s.Writing {
 			ended := *s
 			ended.Writing = false
@@ -164,7 +164,7 @@ func (w *write) endWritesOf(h *store.HostEntry) {
 func (w *write) releaseSnapshotsAt(h *store.HostEntry) {
 	w.endWritesOf(h)
 	w.callOffChoreAt(h.ID)
-	for _, s := range w.Snapshots.At(h.ID) {
+	for _, s := range w.SnapshotsAt(h.ID) {
 		w.retireSnapshot(s)
 		if s.State == model.SnapshotFailed {
 			w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, fmt.Sprintf("delete the failed %s", s)})
@@ -177,7 +177,7 @@ func (w *write) reportSnapshots(reports []model.SnapshotReport) {
 		if !w.SnapshotReportChanges(r) {
 			continue
 		}
-		was, failure := w.Snapshots.All.Get(r.Status.ID), model.Shorten(r.Status.Failure, model.MaxReasonLength)
+		was, failure := w.FindSnapshot(r.Status.ID), model.Shorten(r.Status.Failure, model.MaxReasonLength)
 		if c := w.ChoreReported(r); c != nil {
 			w.endChore(c, failure, r.Status.Blamed)
 			continue
@@ -204,7 +204,7 @@ func (w *write) reportSnapshots(reports []model.SnapshotReport) {
 // tellTidings is among the last steps of every command. A tenant's trail ends with its deletion, so later news is the operator's.
 func (w *write) tellTidings() {
 	for _, t := range w.toTell {
-		if w.StoredTenants.Get(t.tenant) == nil {
+		if w.TenantEntry(t.tenant) == nil {
 			t.tenant = id.Fleet
 		}
 		w.tell(t.tenant, t.what, t.vm)

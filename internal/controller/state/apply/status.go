@@ -34,22 +34,22 @@ func (w *write) rollOut(c *rollout.Command) {
 	if c.Join != nil {
 		joining = c.Join.Host
 	}
-	tunnel, natAddr, restoring := w.TunnelOf(joining), w.NATOf(joining), w.StoredLedger.Restoring()
+	tunnel, natAddr, restoring := w.TunnelOf(joining), w.NATOf(joining), w.Ledger().Restoring()
 	inBackup := w.AddressInBackup(joining)
 	routed := w.RoutedAddresses(joining)
-	outcome := w.StoredLedger.Apply(c)
+	outcome := w.Ledger().Apply(c)
 	if restoring && outcome.Resumed {
 		w.restAll()
 	}
 	w.followNAT(joining, natAddr, inBackup)
 	w.restFromConfirmation(outcome.Enforced)
-	if h := w.StoredHosts.Get(joining); h != nil {
+	if h := w.HostEntry(joining); h != nil {
 		w.recordHost(h, tunnel, natAddr)
 	} else {
 		w.recordMachines(tunnel, w.TunnelOf(joining))
 	}
 	w.result.Outcome = outcome
-	w.Addresses.Freed = append(w.Addresses.Freed, outcome.Freed...)
+	w.Settings().Freed = append(w.Settings().Freed, outcome.Freed...)
 	for _, h := range outcome.Joined {
 		w.judgeFloating(w.EditHost(h), h == joining && c.Join.KeptFloating)
 		w.EditHost(h).JoinsFrom = policy.Endpoint{}
@@ -60,7 +60,7 @@ func (w *write) rollOut(c *rollout.Command) {
 	w.IndexAddresses(joining)
 	dark := slices.Concat(outcome.Lost, outcome.Returned)
 	for _, h := range slices.Concat(outcome.Joined, outcome.Fenced, dark) {
-		if w.StoredHosts.Get(h) != nil {
+		if w.HostEntry(h) != nil {
 			w.followLease(w.EditHost(h))
 		}
 	}
@@ -76,13 +76,13 @@ func (w *write) rollOut(c *rollout.Command) {
 		w.touch(id.Fleet)
 	}
 	if outcome.Resumed {
-		for _, h := range w.HostNames.Values() {
+		for _, h := range w.HostsByName() {
 			w.unbindRestored(w.EditHost(h))
 		}
-		for _, t := range slices.Sorted(w.Awaited.Keys()) {
+		for _, t := range w.AwaitingTenants() {
 			w.confirmRecords(t)
 		}
-		for key := range w.Operations.NearlyPaid.All() {
+		for key := range w.NearlyPaid() {
 			w.reviewLater(key.VM)
 		}
 	}
@@ -108,7 +108,7 @@ func (w *write) forgetRunning(h *store.HostEntry) {
 func (w *write) followLease(h *store.HostEntry) {
 	w.touch(id.Fleet)
 	w.followDarkness(h)
-	if live := w.StoredLedger.Live(h.ID); live != h.Live {
+	if live := w.Ledger().Live(h.ID); live != h.Live {
 		w.UpdateHost(h, func() { h.Live = live })
 	}
 	if !h.Live {
@@ -117,7 +117,7 @@ func (w *write) followLease(h *store.HostEntry) {
 	w.followTransfersOfHost(h.ID)
 	w.followNotesOfHost(h.ID)
 	w.followSnapshotsOfHost(h)
-	for _, t := range w.StoredLedger.Host(h.ID).Tenants() {
+	for _, t := range w.Ledger().Host(h.ID).Tenants() {
 		w.reviewNearlyPaid(t)
 		w.touch(t)
 	}
@@ -176,13 +176,13 @@ func (w *write) stopCrashed(vms []id.VM) {
 func (w *write) claimRescue(v *model.VM, made vm.RescueDisk) {
 	granted, refused := *v.Rescue, *v.Rescue
 	granted.TakeSizeOf(w.measureImage(w.Image(granted.Image), made.SizeMiB, made.BaseMiB))
-	now, t := *v, w.StoredTenants.Get(v.Tenant)
+	now, t := *v, w.TenantEntry(v.Tenant)
 	now.Rescue = &refused
 	switch usage := t.Usage.DiskMiB + granted.SizeMiB; {
 	case usage > t.Quotas.DiskLimit():
 		refused.Refusal = fmt.Sprintf("with a rescue disk of %d MiB the tenant would have %d MiB of disks, and the quota is %d; make room, and rescue the VM again",
 			granted.SizeMiB, usage, t.Quotas.DiskLimit())
-	case !w.StoredHosts.Get(v.Host).HasRoomFor(granted.SizeMiB, granted.Disk().BaseFile()):
+	case !w.HostEntry(v.Host).HasRoomFor(granted.SizeMiB, granted.Disk().BaseFile()):
 		refused.Refusal = change.NoRoomToRescue(v.Name, &granted)
 	default:
 		now.Rescue = &granted

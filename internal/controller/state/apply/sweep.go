@@ -40,8 +40,7 @@ func (w *write) storeSweep(ed *change.Editor) {
 		}
 	}
 	t := w.EditTenant(ed.Tenant.ID)
-	t.PowerSweep = ed.Sweep
-	w.PowerSweeps.Set(w.Gen, t.ID, t.PowerSweep)
+	w.SetPowerSweep(t, ed.Sweep)
 	if len(t.PowerSweep.Left) == 0 {
 		w.endSweep(t)
 	}
@@ -50,7 +49,7 @@ func (w *write) storeSweep(ed *change.Editor) {
 // addAsks makes a sweep's askers wait for a VM, unless they do so already.
 func (w *write) addAsks(v *model.VM, askers []id.Version, off bool) {
 	for _, asker := range askers {
-		if !w.Operations.Has(store.ConditionKey{Version: asker, Tenant: v.Tenant, VM: v.ID}) {
+		if !w.HasCondition(store.ConditionKey{Version: asker, Tenant: v.Tenant, VM: v.ID}) {
 			w.addAsk(v, model.Ask{Version: asker, Off: off})
 		}
 	}
@@ -58,8 +57,7 @@ func (w *write) addAsks(v *model.VM, askers []id.Version, off bool) {
 
 func (w *write) endSweep(t *store.TenantEntry) {
 	askers := t.PowerSweep.Askers
-	t.PowerSweep = nil
-	w.PowerSweeps.Delete(w.Gen, t.ID)
+	w.SetPowerSweep(t, nil)
 	for _, asker := range askers {
 		w.complete(t.ID, asker)
 	}
@@ -68,7 +66,7 @@ func (w *write) endSweep(t *store.TenantEntry) {
 
 // beganSweep reports whether the present command has left steps to later ones.
 func (w *write) beganSweep() bool {
-	if w.PowerSweeps.Len() == 0 {
+	if !w.HasPowerSweeps() {
 		return false
 	}
 	_, sweep := w.SweepOf(id.Fleet, w.version)
@@ -77,10 +75,10 @@ func (w *write) beganSweep() bool {
 
 // softenSweeps is for a restore. The guests that a sweep has yet to stop may be later ones, which nobody has forced.
 func (w *write) softenSweeps() {
-	for _, key := range w.PowerSweeps.Keys() {
+	for _, key := range w.SweepingTenants() {
 		t := w.EditTenant(key)
-		t.PowerSweep = new(*t.PowerSweep)
-		t.PowerSweep.Force = false
-		w.PowerSweeps.Set(w.Gen, key, t.PowerSweep)
+		softened := *t.PowerSweep
+		softened.Force = false
+		w.SetPowerSweep(t, &softened)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -24,16 +23,16 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 	if err := quotas.Check(); err != nil {
 		return err
 	}
-	if _, taken := w.TenantNames.Lookup(fold.Text(name)); taken {
+	if _, taken := w.TenantNamed(name); taken {
 		return model.Refuse(model.CodeNameTaken, "name", "there is a tenant called %s already", name)
 	}
-	if w.StoredTenants.Len() >= model.MaxTenants {
+	if w.TenantCount() >= model.MaxTenants {
 		return model.Refuse(model.CodeQuota, "", "there are %d tenants already, which is the limit", model.MaxTenants)
 	}
 
 	// A deleted tenant's window and snapshots can outlive it.
-	t := change.Issue(w.View, &w.Issued.Tenants, id.TenantBits, func(t id.Tenant) bool {
-		return w.StoredTenants.Get(t) != nil || !w.StoredLedger.Table(t).Empty() || w.DiskSnapshots(t, "", 1, nil).Items != nil
+	t := change.Issue(w.View, &w.Settings().Issued.Tenants, id.TenantBits, func(t id.Tenant) bool {
+		return w.TenantEntry(t) != nil || !w.Ledger().Table(t).Empty() || w.DiskSnapshots(t, "", 1, nil).Items != nil
 	})
 	d := w.newDraft()
 	g := d.NewGroup(t, model.DefaultGroupName)

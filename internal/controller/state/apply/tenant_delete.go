@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
-	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -40,8 +39,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *model.Error {
 
 // stepDeletion deletes the next VMs of a sweep, and stores what remains of it.
 func (w *write) stepDeletion(t *store.TenantEntry, sweep model.PowerSweep) {
-	t.PowerSweep = &sweep
-	w.PowerSweeps.Set(w.Gen, t.ID, t.PowerSweep)
+	w.SetPowerSweep(t, &sweep)
 	w.follow(t.ID) // An earlier step or quarantine may still be on its way to hosts.
 	if len(sweep.Left) <= model.SweptAtOnce {
 		w.removeTenant(t)
@@ -70,7 +68,7 @@ func (w *write) stepDeletion(t *store.TenantEntry, sweep model.PowerSweep) {
 func (w *write) awaitDeleted(deleted []model.Diff[model.VM], askers []id.Version) {
 	for _, diff := range deleted {
 		v := diff.Before
-		if w.Operations.Debt.Get(v.ID) == nil {
+		if w.Debt(v.ID) == nil {
 			w.StoreDebt(&model.Debt{VM: v.ID, Tenant: v.Tenant, Deleted: w.version})
 		}
 		w.addAsks(v, askers, true)
@@ -101,12 +99,12 @@ func (w *write) removeTenant(t *store.TenantEntry) {
 		w.awaitDeleted(e.VMs, t.PowerSweep.Askers)
 	}
 	last := w.record(target, "delete the tenant")
-	last.Blocks, last.Deleted, last.Released = e.Blocks, t.Name, t.Floating.Keys()
+	last.Blocks, last.Deleted, last.Released = e.Blocks, t.Name, t.FloatingAddrs()
 	w.recordDiffs(last, e.Groups, e.VMs)
 	if t.Quarantines != nil {
 		last.Cut = &[2][]model.Quarantine{t.Quarantines}
 	}
-	for _, a := range t.Floating.Keys() {
+	for _, a := range t.FloatingAddrs() {
 		w.releaseFloating(t, a)
 	}
 	w.dropTokensOf(target)
@@ -114,10 +112,7 @@ func (w *write) removeTenant(t *store.TenantEntry) {
 	if t.PowerSweep != nil {
 		w.endSweep(t)
 	}
-	w.StoredTenants.Delete(w.Gen, target)
-	w.TenantNames.Delete(w.Gen, fold.Text(t.Name))
-	w.Retired.Delete(w.Gen, target)
-	w.Receipts.Forget(target)
+	w.DropTenant(t)
 	w.forgetFailures(target)
 	what := fmt.Sprintf("delete tenant %s (%s)", t.Name, target)
 	if left := w.Outlasting(target); len(left) > 0 {

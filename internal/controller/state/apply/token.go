@@ -70,10 +70,10 @@ func (w *write) createToken(c *CreateToken) *model.Error {
 		return model.Refuse(model.CodeForbidden, "role", "only an operator can create a token of role %s", c.Role)
 	case (c.Role == model.RoleTenant) != (c.Tenant != id.Fleet):
 		return model.Refuse(model.CodeInvalid, "tenant", "a token of role %s needs a tenant, and no other can have one", model.RoleTenant)
-	case c.Role == model.RoleTenant && (w.StoredTenants.Get(c.Tenant) == nil || !w.actor.Reaches(c.Tenant)):
+	case c.Role == model.RoleTenant && (w.TenantEntry(c.Tenant) == nil || !w.actor.Reaches(c.Tenant)):
 		return change.NoTenant(c.Tenant)
-	case c.Role == model.RoleTenant && w.StoredTenants.Get(c.Tenant).IsBeingDeleted():
-		return change.BeingDeleted(w.StoredTenants.Get(c.Tenant).Name)
+	case c.Role == model.RoleTenant && w.TenantEntry(c.Tenant).IsBeingDeleted():
+		return change.BeingDeleted(w.TenantEntry(c.Tenant).Name)
 	case c.Independent && (c.Role != model.RoleTenant || w.actor.Role != model.RoleOperator):
 		return model.Refuse(model.CodeForbidden, "independent", "only an operator can make a token that does not descend from its maker, and only for a tenant")
 	case expires != 0 && w.CheckClock() != nil:
@@ -125,7 +125,7 @@ func (w *write) createRootToken(c *RootToken) *model.Error {
 	if err != nil {
 		return err
 	}
-	t := w.TokenHashes.Get(c.Hash)
+	t := w.TokenWithHash(c.Hash)
 	switch {
 	case t == nil:
 		t = w.mintToken(model.Token{Name: name, Role: model.RoleOperator, Hash: c.Hash})
@@ -138,7 +138,7 @@ func (w *write) createRootToken(c *RootToken) *model.Error {
 }
 
 func (w *write) mintToken(t model.Token) *model.Token {
-	t.ID = change.Issue(w.View, &w.Issued.Tokens, id.APITokenBits, func(t model.TokenID) bool { return w.Token(t) != nil })
+	t.ID = change.Issue(w.View, &w.Settings().Issued.Tokens, id.APITokenBits, func(t model.TokenID) bool { return w.Token(t) != nil })
 	t.Created = w.at
 	w.StoreToken(&t)
 	w.result.Token = t.ID

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -42,10 +41,10 @@ func (w *write) revokeToken(c *RevokeToken) *model.Error {
 	kept, _ := w.MadeBy(t)
 	keeps := c.Children == model.KeepChildren && len(kept) > 0
 	if keeps {
-		if len(w.Retired.Get(t.Tenant)) >= maxRetired && w.actor.Role != model.RoleOperator {
+		if w.RetiredSecrets(t.Tenant) >= maxRetired && w.actor.Role != model.RoleOperator {
 			return model.Refuse(model.CodeQuota, "", "%d tokens have been revoked with their children kept, which is the limit; ask the operator", maxRetired)
 		}
-		w.Retired.Set(w.Gen, t.Tenant, append(w.Retired.Get(t.Tenant), store.MarkOf(t.Hash)))
+		w.RetireSecret(t)
 	}
 	// Those that are kept pass to the token's own maker, or a leaked token could cut its children loose.
 	// They are independent of that maker if the token was.
@@ -105,7 +104,7 @@ func (w *write) passOnIndependent(gone []*model.Token) {
 func (w *write) expireTokens(ended []model.TokenID) {
 	var gone []*model.Token
 	for queue := slices.Clone(ended); len(queue) > 0; queue = queue[1:] {
-		if t := w.Expiring.Get(queue[0]); t != nil {
+		if t := w.Token(queue[0]); t != nil && t.Expires != 0 {
 			w.DropToken(t)
 			gone = append(gone, t)
 			children, _ := w.MadeBy(t)

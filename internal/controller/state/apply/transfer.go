@@ -36,7 +36,7 @@ func (w *write) followTransfersOfDisk(was, now *model.Disk) {
 
 // followTransfersOfHost follows a change in whether, or where, a host can be reached.
 func (w *write) followTransfersOfHost(target id.Host) {
-	for _, t := range w.StoredLedger.Host(target).Tenants() {
+	for _, t := range w.Ledger().Host(target).Tenants() {
 		w.wakeSeconded(t)
 	}
 	for _, d := range w.StagedAt(target) {
@@ -70,7 +70,7 @@ func (w *write) advance(v *model.VM, staged *model.Disk) {
 	switch why := w.obstacle(v, staged); {
 	case v.MayHaveLeft():
 		w.advanceHandover(v, staged, why)
-	case step == model.TransferCopying && w.StoredLedger.Floor(v.Tenant) == w.version:
+	case step == model.TransferCopying && w.Ledger().Floor(v.Tenant) == w.version:
 		w.awaitOwnVersion(v)
 	case staged.Signs.Has(vm.NeverMade) && v.Transfer.To != 0 && w.Disk(v.Disk).State == vm.DiskClaimed && staged.Source.Frozen:
 		w.finishTransfer(v, "its disk had yet to be made", func(d *change.Draft, v *model.VM) { d.Move(v, v.Transfer.To, v.Transfer.Pin) })
@@ -97,11 +97,11 @@ func (w *write) advance(v *model.VM, staged *model.Disk) {
 
 // obstacle returns why a transfer cannot be finished, however long it waits.
 func (w *write) obstacle(v *model.VM, staged *model.Disk) string {
-	target, original := w.StoredHosts.Get(staged.Host), w.Disk(staged.Source.Disk)
+	target, original := w.HostEntry(staged.Host), w.Disk(staged.Source.Disk)
 	switch {
 	case staged.Fault != "":
 		return staged.Fault
-	case v.Transfer.To != 0 && (target.Cordoned || target.Revoked || w.StoredLedger.Host(target.ID).Off):
+	case v.Transfer.To != 0 && (target.Cordoned || target.Revoked || w.Ledger().Host(target.ID).Off):
 		return "the host that it was bound for has been cordoned, revoked or declared off"
 	case staged.Source.Disk != 0 && (original == nil || v.Transfer.To == 0 && original.State != vm.DiskKept):
 		return "the kept disk is gone"
@@ -157,7 +157,7 @@ func (w *write) finishTransfer(v *model.VM, why string, finish func(*change.Draf
 		return
 	}
 	diffs, replacement := w.commit(d).VMs, fmt.Sprint("the imported disk ", now.Disk)
-	if snapshot := w.Snapshots.All.Get(w.Disk(now.Disk).Snapshot); snapshot != nil {
+	if snapshot := w.FindSnapshot(w.Disk(now.Disk).Snapshot); snapshot != nil {
 		replacement = fmt.Sprintf("disk %s, made of %s", now.Disk, snapshot)
 	}
 	fate := "deleted"

@@ -31,7 +31,7 @@ func (w *write) approachHandover(v *model.VM, staged *model.Disk) {
 	case v.Reported != vm.Running || w.DiskGrows(v):
 	case step == model.TransferPreparing && staged.Prepared && v.Second == model.SecondHost{} && w.HasTurn(v):
 		w.bindSecond(v)
-	case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.StoredHosts.Get(v.Transfer.To).ReachesStore():
+	case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.HostEntry(v.Transfer.To).ReachesStore():
 		for _, disk := range [...]id.Disk{v.Disk, v.NextDisk} {
 			offered := *w.Disk(disk)
 			offered.Handover, offered.Verdict, offered.Reclaimed = v.NextDisk, vm.Verdict{}, false
@@ -48,16 +48,16 @@ func (w *write) approachHandover(v *model.VM, staged *model.Disk) {
 
 // advanceHandover is advance for a VM that MayHaveLeft.
 func (w *write) advanceHandover(v *model.VM, staged *model.Disk, obstacle string) {
-	targetUp := w.StoredHosts.Get(staged.Host).ReachesStore()
+	targetUp := w.HostEntry(staged.Host).ReachesStore()
 	arrived := staged.Filled && staged.Fault == "" && targetUp
 	switch {
 	case w.HasStayed(v) && v.Transfer.Recalled == "":
 		w.beginAgain(v)
 	case w.HasStayed(v):
 		w.abandonTransfer(v, v.Transfer.Recalled)
-	case arrived && (w.HasLeft(v) || w.StoredLedger.Host(v.Host).Off):
+	case arrived && (w.HasLeft(v) || w.Ledger().Host(v.Host).Off):
 		w.followGuest(v)
-	case w.HasLeft(v) && w.StoredLedger.Host(staged.Host).Off:
+	case w.HasLeft(v) && w.Ledger().Host(staged.Host).Off:
 		reclaimed := *w.Disk(v.Disk)
 		reclaimed.Reclaimed = true
 		w.putDisk(&reclaimed)
@@ -93,7 +93,7 @@ func (w *write) followGuest(v *model.VM) {
 		why = "its host was declared off in the handover of its guest, and keeps its former disk"
 	}
 	tooLate := &model.Failure{VM: v.ID, Why: fmt.Sprintf("the guest of VM %s had already left, and the VM has moved", v.Name)}
-	if w.StoredHosts.Get(v.Transfer.To).Cordoned {
+	if w.HostEntry(v.Transfer.To).Cordoned {
 		tooLate.Why += " to a cordoned host; drain that again to empty it"
 	}
 	w.endDebt(v.ID, func(a model.Ask) bool { return a.Stay && a.Staged == v.NextDisk }, func(model.Ask) *model.Failure { return tooLate })
@@ -116,7 +116,7 @@ func (w *write) beginAgain(v *model.VM) {
 	d.StageMove(now, model.Transfer{To: t.To, Pin: t.Pin, Force: t.Force, Live: t.Live})
 	d.Asked = nil
 	w.commitStep(d, v, "begin the move of VM "+v.Name+" again")
-	if owed := w.Operations.Debt.Get(v.ID); owed != nil {
+	if owed := w.Debt(v.ID); owed != nil {
 		next := *owed
 		next.Asks = slices.Clone(owed.Asks)
 		for i, a := range next.Asks {

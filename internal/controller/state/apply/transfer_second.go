@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/place"
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -19,20 +18,12 @@ func (w *write) wake(v *model.VM) {
 
 // wakeSeconded does that for all of a tenant's.
 func (w *write) wakeSeconded(t id.Tenant) {
-	if w.Seconded.Len() == 0 {
-		return
-	}
-	for key := range w.Seconded.From(store.TenantVM{Tenant: t}) {
-		if key.Tenant != t {
-			break
-		}
-		w.toWake = append(w.toWake, key.VM)
-	}
+	w.toWake = w.AppendSeconded(w.toWake, t)
 }
 
 // hasChanged reports whether this command has already changed the tenant's facts. It must not do so again: the floor moves with a grant
 // at once, so a revocation of the same version would skip its barrier. A step waits until the first change is enforced, which wakes it.
-func (w *write) hasChanged(t id.Tenant) bool { return !w.StoredLedger.Enforced(t, w.version) }
+func (w *write) hasChanged(t id.Tenant) bool { return !w.Ledger().Enforced(t, w.version) }
 
 // awaitOwnVersion makes sure that the VM is among those that are then woken.
 func (w *write) awaitOwnVersion(v *model.VM) {
@@ -86,11 +77,11 @@ func (w *write) advanceSeconded(target id.VM) {
 
 // stillRelays reports whether the host that a guest has left is passing on its floating traffic. That host keeps the time.
 func (w *write) stillRelays(v *model.VM) bool {
-	former := w.StoredHosts.Get(v.Second.Host)
+	former := w.HostEntry(v.Second.Host)
 	if !v.Second.Former || v.Floating == 0 || !former.ReachesStore() {
 		return false
 	}
-	for _, d := range former.Disks.All() {
+	for _, d := range former.Disks() {
 		if w.Departure(d).Linger {
 			return true
 		}

@@ -14,7 +14,7 @@ func (w *write) setZone(h *store.HostEntry, zone string) {
 	w.CountInZone(h.Zone, -1)
 	w.CountInZone(zone, +1)
 	w.UpdateHost(h, func() { h.Zone = zone })
-	w.StoredLedger.SetZone(h.ID, zone)
+	w.Ledger().SetZone(h.ID, zone)
 }
 
 // UpdateController gives a controller a zone, which then outranks the one in its folder.
@@ -28,14 +28,14 @@ func (w *write) updateController(u *UpdateController) *model.Error {
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(w.StoredControllers, func(c *model.Controller) bool { return c.Node == u.Node })
+	i := slices.IndexFunc(w.Settings().Controllers, func(c *model.Controller) bool { return c.Node == u.Node })
 	if i < 0 {
 		return model.Refuse(model.CodeNotFound, "controller", "there is no such controller, or it has yet to start")
 	}
-	if zone == "" || zone == w.StoredControllers[i].Zone {
+	if zone == "" || zone == w.Settings().Controllers[i].Zone {
 		return nil
 	}
-	controllers, updated := slices.Clone(w.StoredControllers), *w.StoredControllers[i]
+	controllers, updated := slices.Clone(w.Settings().Controllers), *w.Settings().Controllers[i]
 	updated.Zone, controllers[i] = zone, &updated
 	w.setControllers(controllers)
 	w.record(id.Fleet, fmt.Sprintf("put controller %s in zone %s", updated.Name, zone))

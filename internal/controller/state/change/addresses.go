@@ -17,12 +17,12 @@ func (ed *Editor) addressVMs() *model.Error {
 	if len(created) == 0 {
 		return nil
 	}
-	if ed.base.StoredLedger.Held() {
+	if ed.base.Ledger().Held() {
 		return ed.base.HeldRefusal()
 	}
 	var next []policy.Addr
 	withheld, resting := ed.base.MachinesInPools(), 0
-	for a := range ed.base.Addresses.Free(ed.base.PoolOpen) {
+	for a := range ed.base.FreeAddrs() {
 		if rests := ed.base.RestsFromVMs(a, ed.at); rests || withheld[a] != "" {
 			ed.Passed, resting = append(ed.Passed, a), resting+model.CountTrue(rests)
 		} else if next = append(next, a); len(next) == len(created) {

@@ -18,13 +18,13 @@ func (d *Draft) Ask(v *model.VM) {
 
 // checkRoomToAsk refuses an edit that would add to a debt which is at its bound.
 func (ed *Editor) checkRoomToAsk(v *model.VM) *model.Error {
-	owed := ed.base.Operations.Debt.Get(v.ID)
+	owed := ed.base.Debt(v.ID)
 	switch {
 	case owed == nil || ed.base.ReportedTrouble(ed.Tenant.VM(v.ID)) != "":
 		return nil
 	case len(owed.Asks) >= model.MaxOpenAsks:
 		return model.Refuse(model.CodeWindowFull, "vm", "%d changes are waiting for the host of VM %s; try again once it has answered", model.MaxOpenAsks, v.Name)
-	case ed.base.Operations.OpenCount.Get(v.Tenant) >= MaxOpenConditions:
+	case ed.base.OpenConditions(v.Tenant) >= MaxOpenConditions:
 		return model.Refuse(model.CodeWindowFull, "vm", "too many of this tenant's starts and stops are waiting for hosts; try again once that of VM %s has answered", v.Name)
 	}
 	return nil

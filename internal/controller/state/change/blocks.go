@@ -156,7 +156,7 @@ func (rm removeBlocksEdit) apply(ed *Editor) *model.Error {
 }
 
 func (put setBlocksEdit) apply(ed *Editor) *model.Error {
-	e, err := ed.editBlocks(put.BlockList, ed.Tenant.Blocks.Len()+len(ed.blocks))
+	e, err := ed.editBlocks(put.BlockList, ed.Tenant.BlockCount()+len(ed.blocks))
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ type Draft struct {
 
 // NewDraft begins what the command of a version is to store.
 func NewDraft(s *store.View, version id.Version, at model.Time) *Draft {
-	return &Draft{base: s, version: version, at: at, Issued: s.Issued}
+	return &Draft{base: s, version: version, at: at, Issued: s.Issued()}
 }
 
 // overlay lists the objects that a draft has touched, in that order.

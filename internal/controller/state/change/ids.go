@@ -15,7 +15,7 @@ func Issue[ID ~uint32 | ~uint64](s *store.View, counter *uint64, bits int, taken
 		*counter++
 		left, right := *counter>>half&mask, *counter&mask
 		for round := range uint64(4) {
-			key := model.Mix(uint64(s.StoredLedger.Epoch()) + round)
+			key := model.Mix(uint64(s.Ledger().Epoch()) + round)
 			left, right = right, left^model.Mix(key^right)&mask
 		}
 		if next := ID(left<<half | right); next != 0 && !taken(next) {

@@ -38,7 +38,7 @@ type Impact struct {
 func (c *Change) Impact(s *store.View) Impact {
 	sc := scale{change: c, state: s, tenant: s.TenantOrNone(c.Tenant)}
 	facts := 0
-	if t := s.StoredTenants.Get(c.Tenant); t != nil {
+	if t := s.TenantEntry(c.Tenant); t != nil {
 		sc.Rules, sc.RulesPerGroup, facts = t.Usage.Rules, t.Quotas.RulesPerGroup, t.Usage.Rules+t.Usage.VMs
 	}
 	sc.Reach = s.Ledger().Reach(c.Tenant)
@@ -47,7 +47,7 @@ func (c *Change) Impact(s *store.View) Impact {
 		sc.Hosts = 0
 		return sc.Impact
 	}
-	fleet := max(s.StoredHosts.Len(), 1)
+	fleet := max(s.HostCount(), 1)
 	free := max(fleet-sc.Reach, 0)
 	gained := min(sc.NewVMs*free/fleet, free)
 	sc.Deliveries += max(sc.Ops-sc.localOps, 0)*(sc.Reach+gained) + gained*facts
@@ -115,7 +115,7 @@ func (s *scale) editsRule(group model.GroupRef, r policy.Rule) {
 	s.scoped, s.Hosts = true, s.Hosts+hosts
 	if r.Direction == policy.Egress {
 		s.Hosts += s.tenant.MemberCount(r.Peer)
-	} else if hosts <= rollout.NarrowGroup(s.state.StoredHosts.Len()) {
+	} else if hosts <= rollout.NarrowGroup(s.state.HostCount()) {
 		s.localOps, s.Deliveries = s.localOps+1, s.Deliveries+min(hosts, s.Reach)
 	}
 }

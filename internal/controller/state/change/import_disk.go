@@ -50,7 +50,7 @@ func (e *ImportDisk) apply(ed *Editor) *model.Error {
 	if err := cmp.Or(err, ed.base.CheckNotCapturing(v)); err != nil {
 		return err
 	}
-	h := ed.base.StoredHosts.Get(v.Host)
+	h := ed.base.HostEntry(v.Host)
 	switch staged := ed.base.Disk(v.NextDisk); {
 	case !v.HasDisk():
 		return store.NoDisk(v)

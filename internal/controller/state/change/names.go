@@ -44,7 +44,7 @@ func (ed *Editor) announceGroupNames(e *Effect) {
 	if quarantined != slices.ContainsFunc(ed.Tenant.Quarantines, store.IsProper) {
 		*ops = append(*ops, policy.QuarantineNotice(quarantined))
 	}
-	asked := ed.base.StoredLedger.Naming(ed.Tenant.ID).GroupsSince != 0 // Until then no host knows any group's name.
+	asked := ed.base.Ledger().Naming(ed.Tenant.ID).GroupsSince != 0 // Until then no host knows any group's name.
 	for _, d := range e.Groups {
 		switch was, g := d.Before, d.After; {
 		case g == nil:
@@ -64,7 +64,7 @@ func (s *scale) renames(was, now string) { s.Grants = s.Grants || now != was }
 
 // checkNotOperators refuses a VM's new name that would lead to the operator's machine.
 func (ed *Editor) checkNotOperators(name string) *model.Error {
-	d, text := &ed.base.Network.Delegation, strings.ToLower(name)
+	d, text := ed.base.Network().Delegation, strings.ToLower(name)
 	if d.IsOperators(ed.Tenant.ID, text) {
 		return model.Refuse(model.CodeInvalid, "name", "the names in %s are the operator's, so no VM can be called %s", names.Domains([]string{d.ZoneOf(text)})[0], name)
 	}

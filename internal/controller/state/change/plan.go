@@ -24,7 +24,7 @@ type room struct {
 
 // Plan makes every check of a change that does not depend on the hosts' progress, and stores nothing.
 func (p *Planner) Plan(s *store.View, c *Change, actor *model.Token, version id.Version, at model.Time) (*Editor, *Effect, *model.Error) {
-	t := s.StoredTenants.Get(c.Tenant)
+	t := s.TenantEntry(c.Tenant)
 	switch {
 	case t == nil || !actor.Reaches(c.Tenant):
 		return nil, nil, NoTenant(c.Tenant)

@@ -33,7 +33,7 @@ func (ed *Editor) checkRescues() *model.Error {
 	}
 	growth := ed.storeGrowth()
 	for _, v := range begun {
-		if h := ed.base.StoredHosts.Get(v.Host); growth[h.ID] > 0 && h.ReservedMiB+growth[h.ID] > h.OfferedMiB() {
+		if h := ed.base.HostEntry(v.Host); growth[h.ID] > 0 && h.ReservedMiB+growth[h.ID] > h.OfferedMiB() {
 			return model.Refuse(model.CodeNoCapacity, "image", "%s", NoRoomToRescue(v.Name, v.Rescue))
 		}
 	}
@@ -48,7 +48,7 @@ func (ed *Editor) storeGrowth() map[id.Host]int {
 			base = model.BaseFile{}
 		}
 		arriving[place.BaseOnHost{Base: base, Host: on}] = true
-		growth[on] += ed.base.StoredHosts.Get(on).RoomFor(sizeMiB, base)
+		growth[on] += ed.base.HostEntry(on).RoomFor(sizeMiB, base)
 	}
 	for _, staged := range ed.Staged {
 		if staged.Host != 0 {

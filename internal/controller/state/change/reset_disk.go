@@ -30,7 +30,7 @@ func (e *resetDiskEdit) apply(ed *Editor) *model.Error {
 		return nil
 	case !v.IsOff(): // a guest that is to be off may have ignored its button
 		return store.NotOff(v, "reset")
-	case !ed.base.StoredHosts.Get(v.Host).ReachesStore(): // the disk may seem to be missing only for that reason
+	case !ed.base.HostEntry(v.Host).ReachesStore(): // the disk may seem to be missing only for that reason
 		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is away or lacks its store, so the disk cannot be reset now", v.Name)
 	case !ed.base.HasOrigin(v):
 		return model.Refuse(model.CodeConflict, "vm", "the disk of VM %s cannot be reset: %s", v.Name, OriginGone)

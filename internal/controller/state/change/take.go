@@ -64,7 +64,7 @@ func (ed *Editor) drawFloating(from *policy.Prefix) (policy.Addr, *model.Error) 
 		return 0, model.Refuse(model.CodeNotFound, "pool", "there is no floating pool %s; choose from %s", from, model.ListNames(names, len(names)))
 	case slices.ContainsFunc(pools, func(p *model.Pool) bool { return p.Private() != pools[0].Private() }):
 		return 0, model.Refuse(model.CodeInvalid, "pool", "there are public and private floating pools, so name one: %s", model.ListNames(names, len(names)))
-	case ed.base.StoredLedger.Held():
+	case ed.base.Ledger().Held():
 		return 0, ed.base.HeldRefusal()
 	}
 	withheld := ed.base.MachinesInPools()

@@ -27,7 +27,7 @@ func (d *Draft) stageTransfer(v *model.VM, t model.Transfer, on id.Host, sizeMiB
 // startElsewhere comes before a tenant starts a VM. If its host is in maintenance, the VM's move takes a turn at once and holds it off,
 // so that it starts on its target.
 func (ed *Editor) startElsewhere(v *model.VM) *model.Error {
-	h, off := ed.base.StoredHosts.Get(v.Host), v.IsOff() && !v.Halted()
+	h, off := ed.base.HostEntry(v.Host), v.IsOff() && !v.Halted()
 	if v.Stopped && !v.MayRun() {
 		off, v.Transfer.Started = true, v.Halted()
 	}

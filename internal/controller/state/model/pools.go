@@ -1,6 +1,9 @@
 package model
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -27,3 +30,58 @@ type FormerPool struct {
 // Size is the number of addresses in the pool. VMs are routed one by one, so
 // the first and last are as good as any.
 func (p Pool) Size() int { return 1 << (32 - p.Prefix.Bits) }
+
+// Addresses hands out the longest-free address first: those never used, and
+// then freed ones in the order in which the ledger freed them.
+type Addresses struct {
+	Pools       []Pool        `cbor:"3,keyasint,omitempty"`
+	Freed       []policy.Addr `cbor:"4,keyasint,omitempty"`  // only appended to, cut from the front or replaced, so snapshots share it
+	FormerPools []FormerPool  `cbor:"21,keyasint,omitempty"` // only appended to
+}
+
+// Free yields the addresses in the order in which Take uses them up.
+func (a *Addresses) Free(open func(Pool) bool) iter.Seq[policy.Addr] {
+	return func(yield func(policy.Addr) bool) {
+		for _, p := range a.Pools {
+			if p.Issued < p.Size() && open(p) {
+				for i := p.Issued; i < p.Size(); i++ {
+					if !yield(p.Prefix.Addr + policy.Addr(i)) {
+						return
+					}
+				}
+			}
+		}
+		slices.Values(a.Freed)(yield)
+	}
+}
+
+// Take uses up the next n addresses.
+func (a *Addresses) Take(n int, open func(Pool) bool) {
+	for i := 0; i < len(a.Pools) && n > 0; i++ {
+		if p := &a.Pools[i]; p.Issued < p.Size() && open(*p) {
+			taken := min(n, p.Size()-p.Issued)
+			p.Issued, n = p.Issued+taken, n-taken
+		}
+	}
+	a.Freed = a.Freed[n:]
+}
+
+// PoolsAt returns the pools that there were at a version, with only their blocks.
+func (a *Addresses) PoolsAt(v id.Version) (pools []Pool) {
+	for _, p := range a.FormerPools {
+		if p.Added <= v && v < p.Removed {
+			pools = append(pools, Pool{Prefix: p.Prefix})
+		}
+	}
+	for _, p := range a.Pools {
+		if p.Added <= v {
+			pools = append(pools, Pool{Prefix: p.Prefix})
+		}
+	}
+	return pools
+}
+
+// PoolOf returns the pool that has an address, which one must.
+func (a *Addresses) PoolOf(addr policy.Addr) *Pool {
+	return &a.Pools[slices.IndexFunc(a.Pools, func(p Pool) bool { return p.Prefix.Contains(addr) })]
+}

@@ -28,7 +28,7 @@ func (p *Placer) Need(v *model.VM) store.Need {
 
 // on returns what a VM takes of one host. An image that is there, or that the same command brings there, needs no more room.
 func (p *Placer) on(h id.Host, n store.Need) store.Need {
-	if n.Base.Image != 0 && (p.base.StoredHosts.Get(h).Bases.Get(n.Base) > 0 || p.arriving[BaseOnHost{n.Base, h}] > 0) {
+	if n.Base.Image != 0 && (p.base.HostEntry(h).HasBase(n.Base) || p.arriving[BaseOnHost{n.Base, h}] > 0) {
 		n.DiskMiB -= n.Base.SizeMiB
 	}
 	return n
@@ -62,14 +62,14 @@ type BaseOnHost struct {
 }
 
 func New(s *store.View) *Placer {
-	return &Placer{base: s, open: s.OpenHosts, spreads: s.Spreads, gen: cow.Next(), changed: map[id.Host]*store.Slot{}, arriving: map[BaseOnHost]int{}}
+	return &Placer{base: s, open: s.OpenHosts(), spreads: s.Spreads(), gen: cow.Next(), changed: map[id.Host]*store.Slot{}, arriving: map[BaseOnHost]int{}}
 }
 
 func (p *Placer) Slot(h id.Host) store.Slot {
 	if s, ok := p.changed[h]; ok {
 		return *s
 	}
-	return store.SlotOf(&p.base.StoredHosts.Get(h).Host)
+	return store.SlotOf(&p.base.HostEntry(h).Host)
 }
 
 // Count adds a VM to a host, or with by = -1 takes it off.
@@ -85,7 +85,7 @@ func (p *Placer) Count(h id.Host, n store.Need, by int) {
 		p.arriving[image]++
 	}
 	p.changed[h] = &now
-	if p.base.StoredHosts.Get(h).Open() {
+	if p.base.HostEntry(h).Open() {
 		p.unsorted = append(p.unsorted, model.Diff[store.Slot]{Before: &was, After: &now})
 	}
 }
@@ -102,9 +102,9 @@ func (p *Placer) sorted() *store.OpenHosts {
 
 // Crowded reports whether one more VM could take the host past its limit of tenants. Each that the operator's command has moved there may be another's.
 func (p *Placer) Crowded(s store.Slot) bool {
-	tenants := len(p.base.StoredLedger.Host(s.Host).Tenants())
+	tenants := len(p.base.Ledger().Host(s.Host).Tenants())
 	if !p.OneTenant {
-		tenants += max(0, s.VMs-p.base.StoredHosts.Get(s.Host).VMs)
+		tenants += max(0, s.VMs-p.base.HostEntry(s.Host).VMs)
 	}
 	return tenants >= policy.MaxTenants
 }
@@ -141,7 +141,7 @@ func (p *Placer) Find(v *model.VM, avoid id.Host) id.Host {
 func (p *Placer) outOfBounds(v *model.VM, avoid id.Host) *model.Error {
 	host, name, freer := "host", v.Name, *v
 	if !p.OneTenant {
-		name = p.base.StoredTenants.Get(v.Tenant).Name + "/" + name
+		name = p.base.TenantEntry(v.Tenant).Name + "/" + name
 	}
 	if avoid != 0 {
 		host = "other host"
@@ -209,7 +209,7 @@ func (p *Placer) NoRoom(v *model.VM, avoid id.Host) *model.Error {
 // Bind makes room for a VM on the host that it names.
 func (p *Placer) Bind(diff model.Diff[model.VM]) *model.Error {
 	v, n := diff.After, p.Need(diff.After)
-	h := p.base.StoredHosts.Get(v.Host)
+	h := p.base.HostEntry(v.Host)
 	arrives := diff.Before == nil || diff.Before.Host != v.Host
 	switch {
 	case h == nil:

@@ -37,7 +37,7 @@ func (p *Placer) checkBounds(v *model.VM) *model.Error {
 		if target == 0 {
 			continue
 		}
-		h := p.base.StoredHosts.Get(target)
+		h := p.base.HostEntry(target)
 		if h == nil {
 			return NoHost(target)
 		}

@@ -1,7 +1,13 @@
 package save
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/receipt"
@@ -12,10 +18,16 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-// Records is all that a state stores, as plain data. It and FromRecords are all that the importer knows of this package.
+// Records is all that an earlier release stored, as plain data. A kind of record that those lack is not here.
 // The importer fills each field from the old one that has the same key.
 type Records struct {
-	Header
+	header
+	model.Settings
+	Images    []*model.Image                   `cbor:"5,keyasint"`
+	Followers map[id.Tenant][]id.Version       `cbor:"8,keyasint"`
+	Awaited   map[id.Tenant][]model.Awaited    `cbor:"20,keyasint"`
+	Retired   map[id.Tenant][]store.SecretMark `cbor:"80,keyasint"`
+
 	Rollout    rollout.Records         `cbor:"1000,keyasint"`
 	Hosts      []model.Host            `cbor:"1001,keyasint"`
 	Disks      []*model.Disk           `cbor:"1002,keyasint"`
@@ -66,34 +78,35 @@ type receiptRecord struct {
 
 // FromRecords returns the state that holds the records, which it keeps.
 func FromRecords(r *Records) (*store.Txn, error) {
-	head := r.Header
-	head.Ledger, head.Revision = r.Rollout.Encode(), revision.Release050
-	return build(func(l *loader) error {
-		if err := l.load(&Part{
-			Header: &head, Hosts: r.Hosts, Disks: r.Disks, Tenants: r.Tenants, DiskSnapshots: r.Snapshots, Tokens: r.Tokens,
-			Floating: r.Floating, Blocks: r.Blocks, Operations: r.Operations, Debts: r.Debts,
-		}); err != nil {
-			return err
+	s, groups := store.NewForLoading(), make([]*model.Group, len(r.Groups))
+	for i := range r.Groups {
+		groups[i] = r.Groups[i].group()
+	}
+	var work errgroup.Group
+	work.Go(func() error {
+		ledger, err := rollout.LoadLedger(r.Rollout.Encode(), revision.Release050)
+		if err == nil {
+			s.SetLedger(ledger)
 		}
-		for i := range r.Groups {
-			g := r.Groups[i].group()
-			if err := l.CheckGroup(g); err != nil {
-				return err
-			}
-			l.StoreLoadedGroup(g)
-		}
-		for _, v := range r.VMs {
-			if err := l.CheckVM(v); err != nil {
-				return err
-			}
-		}
-		l.loadedVMs = r.VMs
-		for _, request := range r.Requests {
-			l.Requests.Add(request)
-		}
-		r.Receipts.addTo(l.Receipts)
-		return nil
+		return err
 	})
+	// These are in the order of store.Kinds.
+	err := cmp.Or(
+		store.Import(s, []*model.Settings{&r.Settings}), store.Import(s, r.Images), store.Import(s, store.Pointers(r.Hosts)), store.Import(s, r.Disks),
+		store.Import(s, store.Pointers(r.Tenants)), store.Import(s, r.Snapshots), store.Import(s, r.Tokens), store.Import(s, store.TenantLists(maps.All(r.Retired))),
+		store.Import(s, r.Floating), store.Import(s, r.Blocks), store.Import(s, groups), store.Import(s, r.VMs),
+		store.Import(s, store.TenantLists(maps.All(r.Followers))), store.Import(s, store.TenantLists(maps.All(r.Awaited))),
+		store.Import(s, store.Pointers(r.Operations)), store.Import(s, r.Debts),
+	)
+	if err := errors.Join(err, work.Wait()); err != nil {
+		return nil, fmt.Errorf("state: the records are damaged: %w", err)
+	}
+	for _, request := range r.Requests {
+		s.Requests().Add(request)
+	}
+	r.Receipts.addTo(s.Receipts())
+	r.giveTo(s)
+	return s, nil
 }
 
 func (r *GroupRecord) group() *model.Group {

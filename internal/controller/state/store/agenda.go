@@ -11,7 +11,7 @@ import (
 
 // Agenda has each tenant's items in the order of their deadlines, and the tenants in the order of their first.
 type Agenda[T interface{ Before(T) bool }] struct {
-	Items  cow.Set[Dated[T]]
+	items  cow.Set[Dated[T]]
 	firsts cow.Set[firstDeadline]
 }
 
@@ -42,9 +42,9 @@ func (a *Agenda[T]) file(gen cow.Generation, d Dated[T], present bool) {
 	}
 	was := a.Next(d.Tenant)
 	if present {
-		a.Items.Add(gen, d)
+		a.items.Add(gen, d)
 	} else {
-		a.Items.Delete(gen, d)
+		a.items.Delete(gen, d)
 	}
 	if now := a.Next(d.Tenant); now != was {
 		a.firsts.Delete(gen, firstDeadline{was, d.Tenant})
@@ -56,7 +56,7 @@ func (a *Agenda[T]) file(gen cow.Generation, d Dated[T], present bool) {
 
 func (a *Agenda[T]) Of(t id.Tenant) iter.Seq2[model.Time, T] {
 	return func(yield func(model.Time, T) bool) {
-		for d := range a.Items.From(Dated[T]{Tenant: t}) {
+		for d := range a.items.From(Dated[T]{Tenant: t}) {
 			if d.Tenant != t || !yield(d.At, d.Item) {
 				return
 			}

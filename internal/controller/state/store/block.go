@@ -15,29 +15,29 @@ func (s *Txn) StoreBlock(c model.BlockChange) {
 	t := s.EditTenant(cmp.Or(c.After, c.Before).Tenant)
 	t.Usage.CountBlock(c)
 	if b := c.Before; b != nil {
-		t.Blocks.Delete(s.Gen, b)
-		s.blocksBySet.Delete(s.Gen, blockInSet{b})
+		t.blocks.Delete(s.gen, b)
+		s.blocksBySet.Delete(s.gen, blockInSet{b})
 		s.fileBlock(b, false)
-		s.OwingBlocks.Delete(s.Gen, owingBlock{b})
+		s.owingBlocks.Delete(s.gen, owingBlock{b})
 	}
 	if b := c.After; b != nil {
-		t.Blocks.Add(s.Gen, b)
-		s.blocksBySet.Add(s.Gen, blockInSet{b})
+		t.blocks.Add(s.gen, b)
+		s.blocksBySet.Add(s.gen, blockInSet{b})
 		s.fileBlock(b, true)
 		if b.Owes() {
-			s.OwingBlocks.Add(s.Gen, owingBlock{b})
+			s.owingBlocks.Add(s.gen, owingBlock{b})
 		}
 	}
 }
 
 func (s *Txn) fileBlock(b *model.Block, present bool) {
-	s.BlockAgenda.file(s.Gen, Dated[*model.Block]{b.Tenant, b.Ends, b}, present)
-	s.DatedBlocks.file(s.Gen, Dated[*model.Block]{b.Tenant, model.Time(b.Expires), b}, present)
+	s.blockAgenda.file(s.gen, Dated[*model.Block]{b.Tenant, b.Ends, b}, present)
+	s.datedBlocks.file(s.gen, Dated[*model.Block]{b.Tenant, model.Time(b.Expires), b}, present)
 }
 
 // BlocksOf returns each set's block of exactly these flows.
 func (t *TenantEntry) BlocksOf(flows policy.Block) (blocks []*model.Block) {
-	for b := range t.Blocks.From(&model.Block{BlockKey: model.BlockKey{Flows: flows, ByOperator: true}}) {
+	for b := range t.blocks.From(&model.Block{BlockKey: model.BlockKey{Flows: flows, ByOperator: true}}) {
 		if b.Flows != flows {
 			break
 		}
@@ -49,7 +49,7 @@ func (t *TenantEntry) BlocksOf(flows policy.Block) (blocks []*model.Block) {
 // Blocks yields a tenant's blocks that come after one, or after the zero key, in the order of their addresses.
 func (s *View) Blocks(owner id.Tenant, after model.BlockKey) iter.Seq[*model.Block] {
 	return func(yield func(*model.Block) bool) {
-		for b := range cmp.Or(s.StoredTenants.Get(owner), &TenantEntry{}).Blocks.From(&model.Block{BlockKey: after}) {
+		for b := range cmp.Or(s.tenants.Get(owner), &TenantEntry{}).blocks.From(&model.Block{BlockKey: after}) {
 			if b.BlockKey != after && !yield(b) {
 				return
 			}
@@ -121,7 +121,7 @@ func (s *View) CheckSparesVMs(specs []model.BlockSpec, inForce func(model.BlockS
 		meets := func(p model.Pool) bool {
 			return !p.Floating && (network.Covers(p.Prefix) || len(specs) > 1 && p.Prefix.Covers(network))
 		}
-		if network.Bits == 0 || network.Bits == 32 || !slices.ContainsFunc(s.Addresses.Pools, meets) || inForce(spec) {
+		if network.Bits == 0 || network.Bits == 32 || !slices.ContainsFunc(s.settings.Pools, meets) || inForce(spec) {
 			continue
 		}
 		if covering == nil {
@@ -137,7 +137,7 @@ func (s *View) CheckSparesVMs(specs []model.BlockSpec, inForce func(model.BlockS
 }
 
 // DefaultBlocks returns a list that the caller must not modify.
-func (s *View) DefaultBlocks() []model.DefaultBlock { return s.Network.DefaultBlocks }
+func (s *View) DefaultBlocks() []model.DefaultBlock { return s.settings.Network.DefaultBlocks }
 
 // owingBlock is an entry of the index of blocks whose lives have yet to begin.
 type owingBlock struct{ *model.Block }
@@ -147,4 +147,16 @@ func (a owingBlock) Before(b owingBlock) bool {
 }
 
 // OwesLives reports whether any block Owes.
-func (s *View) OwesLives() bool { return s.OwingBlocks.Len() > 0 }
+func (s *View) OwesLives() bool { return s.owingBlocks.Len() > 0 }
+
+// Blocks yields the tenant's blocks in order.
+func (t *TenantEntry) Blocks() iter.Seq[*model.Block] { return t.blocks.All() }
+
+// BlockCount counts the operator's too.
+func (t *TenantEntry) BlockCount() int { return t.blocks.Len() }
+
+// FirstOwingBlock returns the block whose life has been owed longest, or nil.
+func (s *View) FirstOwingBlock() *model.Block {
+	first, _ := s.owingBlocks.Min()
+	return first.Block
+}

@@ -7,14 +7,14 @@ import (
 )
 
 // Controllers returns the replicas' records, by node id. The caller must not modify them.
-func (s *View) Controllers() []*model.Controller { return s.StoredControllers }
+func (s *View) Controllers() []*model.Controller { return s.settings.Controllers }
 
 // HostsAddrs returns where hosts can reach the replicas, or nil unless that has changed since a version.
 func (s *View) HostsAddrs(since id.Version) []string {
-	if s.ControllersChanged <= since {
+	if s.settings.ControllersChanged <= since {
 		return nil
 	}
-	return HostsAddrs(s.StoredControllers)
+	return HostsAddrs(s.settings.Controllers)
 }
 
 func HostsAddrs(controllers []*model.Controller) (addrs []string) {
@@ -26,7 +26,7 @@ func HostsAddrs(controllers []*model.Controller) (addrs []string) {
 
 // ControllerIPs returns the addresses that VMs must not reach. A DNS name gives none.
 func (s *View) ControllerIPs() (ips []policy.Addr) {
-	for _, c := range s.StoredControllers {
+	for _, c := range s.settings.Controllers {
 		ips = append(ips, c.IPs()...)
 	}
 	return model.SortedSet(ips)
@@ -36,7 +36,7 @@ func (s *View) ControllerIPs() (ips []policy.Addr) {
 func (s *View) OpenToVMs(c *model.Controller) (policy.Addr, bool) {
 	fleet := s.AsHostsSeeIt()
 	for _, a := range c.IPs() {
-		if s.HostNames.Len() > 0 && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow {
+		if s.hostNames.Len() > 0 && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow {
 			return a, true
 		}
 	}

@@ -30,7 +30,7 @@ func (s *View) DelegationOf(given []string) (d policy.Delegation, err *model.Err
 	if d.Zones, err = cleanZones(given); err != nil || d.Zones == nil {
 		return d, err
 	}
-	for t := range s.StoredTenants.Values() {
+	for t := range s.tenants.Values() {
 		for text := range t.VMNames().From("") {
 			if d.ZoneOf(text) != "" {
 				d.Kept = append(d.Kept, policy.KeptName{Tenant: t.ID, Text: text})
@@ -45,11 +45,11 @@ func (s *View) DelegationOf(given []string) (d policy.Delegation, err *model.Err
 	}
 	var some []string
 	for _, kept := range d.Kept[:model.NamesListed] {
-		some = append(some, s.StoredTenants.Get(kept.Tenant).Name+"/"+kept.Text)
+		some = append(some, s.tenants.Get(kept.Tenant).Name+"/"+kept.Text)
 	}
 	return d, model.Refuse(model.CodeInUse, "dns_zones", "at most %d VMs can keep names in the operator's zones, so delegate narrower zones, or have some of these renamed: %s",
 		model.MaxKeptNames, model.ListNames(some, len(d.Kept)))
 }
 
 // ZonesUnnamed reports whether the operator has yet to say which of its zones such a cluster's guests were using.
-func (s *View) ZonesUnnamed() bool { return s.Network.ZonesUnnamed }
+func (s *View) ZonesUnnamed() bool { return s.settings.Network.ZonesUnnamed }

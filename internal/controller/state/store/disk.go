@@ -11,7 +11,7 @@ import (
 
 // RoomFor is how much more of the store a disk of that size on that image would reserve.
 func (h *HostEntry) RoomFor(sizeMiB int, base model.BaseFile) int {
-	if base.Image != 0 && h.Bases.Get(base) > 0 {
+	if base.Image != 0 && h.bases.Get(base) > 0 {
 		return vm.LayerRoomMiB(sizeMiB)
 	}
 	return vm.LayerRoomMiB(sizeMiB) + base.SizeMiB
@@ -26,20 +26,20 @@ func (s *Txn) reserve(h *HostEntry, d *model.Disk, by int) {
 	if by > 0 {
 		h.ReservedMiB += h.RoomFor(d.SizeMiB, base)
 	}
-	cow.Count(&h.Bases, s.Gen, base, by)
+	cow.Count(&h.bases, s.gen, base, by)
 	if by < 0 {
 		h.ReservedMiB -= h.RoomFor(d.SizeMiB, base)
 	}
 }
 
 // Disk returns a disk of any tenant, or nil.
-func (s *View) Disk(target id.Disk) *model.Disk { return s.StoredDisks.Get(target) }
+func (s *View) Disk(target id.Disk) *model.Disk { return s.disks.Get(target) }
 
 // Disks lists the disks of one host, or with zero of all. It looks at no more than limit, so keep may leave a page short.
 func (s *View) Disks(on id.Host, cursor string, limit int, keep func(*model.Disk) bool) model.Page[*model.Disk] {
-	index := &s.StoredDisks
-	if h := s.StoredHosts.Get(on); h != nil {
-		index = &h.Disks
+	index := &s.disks
+	if h := s.hosts.Get(on); h != nil {
+		index = &h.disks
 	}
 	after, _ := id.ParseDisk(cursor)
 	all := page(index, after, limit, id.Disk.String, func(_ id.Disk, d *model.Disk) (*model.Disk, bool) { return d, true })
@@ -52,11 +52,11 @@ func (s *Txn) StoreDisk(diff model.Diff[model.Disk]) {
 	d := diff.Either()
 	h := s.EditHost(d.Host)
 	if diff.After == nil {
-		s.StoredDisks.Delete(s.Gen, d.ID)
-		h.Disks.Delete(s.Gen, d.ID)
+		s.disks.Delete(s.gen, d.ID)
+		h.disks.Delete(s.gen, d.ID)
 	} else {
-		s.StoredDisks.Set(s.Gen, d.ID, d)
-		h.Disks.Set(s.Gen, d.ID, d)
+		s.disks.Set(s.gen, d.ID, d)
+		h.disks.Set(s.gen, d.ID, d)
 	}
 	s.indexStaged(diff)
 	s.indexLeft(diff)
@@ -72,7 +72,7 @@ func (s *Txn) StoreDisk(diff model.Diff[model.Disk]) {
 
 // CheckKeepsNothing refuses to forget a kept disk, unless it has been discarded and its host is still away.
 func (h *HostEntry) CheckKeepsNothing() *model.Error {
-	for _, d := range h.Disks.All() {
+	for _, d := range h.disks.All() {
 		if d.State == vm.DiskKept && (!d.Discarded || h.ReachesStore()) {
 			return model.Refuse(model.CodeInUse, "host", "host %s still keeps %d disks that no VM has, such as %s; export or delete them first", h.Name, h.KeptDisks, d.ID)
 		}
@@ -86,18 +86,18 @@ func NoSuchDisk(target id.Disk) *model.Error {
 
 // Assignment returns all that a host is told of its VMs, its disks and its store.
 func (s *View) Assignment(target id.Host) (a vm.Assignment) {
-	h := s.StoredHosts.Get(target)
+	h := s.hosts.Get(target)
 	if h == nil {
 		return a
 	}
 	a.Specs, _ = s.Assignments(target)
 	a.Drained = s.Drained(target)
 	if h.Kind == vm.Guests {
-		a.RemovedImages = s.RemovedImages
+		a.RemovedImages = s.settings.RemovedImages
 	}
 	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit, Census: h.Store.Census, CensusAfter: h.Store.CensusAfter}
 	a.Snapshots, a.Notes = s.snapshotWork(h), s.notesFor(h)
-	for _, d := range h.Disks.All() {
+	for _, d := range h.disks.All() {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.ImageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
@@ -119,3 +119,9 @@ func (s *View) OriginOf(v *model.VM) *model.Image {
 	}
 	return s.Image(v.Image)
 }
+
+// AllDisks lists the disks by id.
+func (s *View) AllDisks() []*model.Disk { return s.disks.Values() }
+
+// DiskCount is how many disks there are.
+func (s *View) DiskCount() int { return s.disks.Len() }

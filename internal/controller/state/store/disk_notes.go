@@ -29,10 +29,10 @@ func (a awaitedNote) Before(b awaitedNote) bool {
 // indexNoting follows StoreDisk.
 func (s *Txn) indexNoting(diff model.Diff[model.Disk]) {
 	for _, h := range diff.Before.AwaitedHosts() {
-		s.awaitedNotes.Delete(s.Gen, awaitedNote{h, diff.Before.ID})
+		s.awaitedNotes.Delete(s.gen, awaitedNote{h, diff.Before.ID})
 	}
 	for _, h := range diff.After.AwaitedHosts() {
-		s.awaitedNotes.Add(s.Gen, awaitedNote{h, diff.After.ID})
+		s.awaitedNotes.Add(s.gen, awaitedNote{h, diff.After.ID})
 	}
 }
 
@@ -60,7 +60,7 @@ func (s *View) notesFor(h *HostEntry) (notes []vm.Note) {
 	for _, d := range s.AwaitingNoteAt(h.ID) {
 		notes = append(notes, d.Note())
 	}
-	for _, left := range h.Disks.All() {
+	for _, left := range h.disks.All() {
 		if !left.IsLeft() {
 			continue
 		}
@@ -103,10 +103,10 @@ type Noters struct {
 
 func (s *View) FindNoters() (n Noters) {
 	away := 0
-	for h := range s.StoredHosts.Values() {
+	for h := range s.hosts.Values() {
 		if h.TakesNotes() {
 			n.Hosts = append(n.Hosts, h.ID)
-		} else if h.Kind == vm.Guests && !s.StoredLedger.Host(h.ID).Off {
+		} else if h.Kind == vm.Guests && !s.ledger.Host(h.ID).Off {
 			away++
 		}
 	}

@@ -27,14 +27,14 @@ func (a leftDisk) Before(b leftDisk) bool {
 func (s *Txn) indexLeft(diff model.Diff[model.Disk]) {
 	growthMiB := 0
 	if was := diff.Before; was != nil && was.IsLeft() {
-		s.left.Delete(s.Gen, leftDisk{was.Tenant, was.VM, was.ID})
+		s.left.Delete(s.gen, leftDisk{was.Tenant, was.VM, was.ID})
 		growthMiB -= was.SizeMiB * model.CountTrue(was.Replaced)
 	}
 	if now := diff.After; now != nil && now.IsLeft() {
-		s.left.Add(s.Gen, leftDisk{now.Tenant, now.VM, now.ID})
+		s.left.Add(s.gen, leftDisk{now.Tenant, now.VM, now.ID})
 		growthMiB += now.SizeMiB * model.CountTrue(now.Replaced)
 	}
-	if t := diff.Either().Tenant; growthMiB != 0 && s.StoredTenants.Get(t) != nil {
+	if t := diff.Either().Tenant; growthMiB != 0 && s.tenants.Get(t) != nil {
 		s.EditTenant(t).Usage.DiskMiB += growthMiB
 	}
 }
@@ -80,7 +80,7 @@ func (s *View) Outlasting(t id.Tenant) []*model.Disk {
 func (s *View) WhyKept(d *model.Disk) string {
 	const stays = ", so it stays until an operator deletes it"
 	switch {
-	case d.State == vm.DiskDeleting && !s.StoredHosts.Get(d.Host).ReachesStore():
+	case d.State == vm.DiskDeleting && !s.hosts.Get(d.Host).ReachesStore():
 		return "its host is down or lacks its store, and deletes it once it is back"
 	case d.State != vm.DiskKept:
 		return ""
@@ -92,7 +92,7 @@ func (s *View) WhyKept(d *model.Disk) string {
 	return "its VM went on without it, and it may be the only copy of that data" + stays
 }
 
-func (s *View) ReplacedMiB(t id.Tenant) (sum int) {
+func (s *View) replacedMiB(t id.Tenant) (sum int) {
 	for _, d := range s.leftByTenant(t) {
 		sum += d.SizeMiB * model.CountTrue(d.Replaced)
 	}
@@ -101,7 +101,7 @@ func (s *View) ReplacedMiB(t id.Tenant) (sum int) {
 
 // CheckMayKeep lets replaced disks take a tenant past its quota by one disk at most. A tenant that has used all of its quota can thus still import.
 func (s *View) CheckMayKeep(v *model.VM, unproved bool) *model.Error {
-	if t := s.StoredTenants.Get(v.Tenant); unproved && s.Disk(v.Disk).MayHoldData() && t.Usage.DiskMiB > t.Quotas.DiskLimit() && s.ReplacedMiB(t.ID) > 0 {
+	if t := s.tenants.Get(v.Tenant); unproved && s.Disk(v.Disk).MayHoldData() && t.Usage.DiskMiB > t.Quotas.DiskLimit() && s.replacedMiB(t.ID) > 0 {
 		return model.Refuse(model.CodeQuota, "", "the disk of VM %s would be kept, and those that earlier imports replaced have used up the tenant's quota; delete them first", v.Name)
 	}
 	return nil

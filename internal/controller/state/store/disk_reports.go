@@ -7,7 +7,7 @@ import (
 
 // DiskReportChanges reports whether applying the report would change anything.
 func (s *View) DiskReportChanges(r model.DiskReport) bool {
-	if s.StoredHosts.Get(r.Host) == nil || s.IsOvertaken(r.Host, model.Sent{Session: r.Session}, model.Sent{}) {
+	if s.hosts.Get(r.Host) == nil || s.IsOvertaken(r.Host, model.Sent{Session: r.Session}, model.Sent{}) {
 		return false
 	}
 	d, status := s.Disk(r.Status.ID), r.Status
@@ -60,7 +60,7 @@ func (s *View) DiskAfter(d *model.Disk, status vm.DiskStatus) *model.Disk {
 
 // CheckAcceptable overrules no handover that the log still follows, and no later disk that is kept, or that a census may yet find.
 func (s *View) CheckAcceptable(d *model.Disk) *model.Error {
-	h := s.StoredHosts.Get(d.Host)
+	h := s.hosts.Get(d.Host)
 	switch later, _ := s.laterThan(d); {
 	case !d.InUse():
 		return model.Refuse(model.CodeConflict, "disk", "no VM boots from disk %s; a kept disk can be exported or imported as it is", d.ID)

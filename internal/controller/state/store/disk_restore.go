@@ -11,7 +11,7 @@ import (
 )
 
 func (s *View) OwesCensus(h *HostEntry) bool {
-	return h.Store.Census != 0 && (h.Kind == 0 || h.Kind == vm.Guests) && !s.StoredLedger.Host(h.ID).Off
+	return h.Store.Census != 0 && (h.Kind == 0 || h.Kind == vm.Guests) && !s.ledger.Host(h.ID).Off
 }
 
 // censusTrouble says what a VM's disk waits for, if that may never come.
@@ -19,7 +19,7 @@ func (s *View) censusTrouble(v *model.VM) string {
 	if d := s.Disk(v.Disk); d == nil || !d.AwaitsCensus {
 		return ""
 	}
-	for h := range s.StoredHosts.Values() {
+	for h := range s.hosts.Values() {
 		if s.OwesCensus(h) && (s.IsDown(h.ID) || strings.HasPrefix(h.Store.Problem, vm.NotesUnread)) {
 			return "VM " + v.Name + " waits for a host that is down or cannot report its disks, and that may have a later disk of it than the restored backup names"
 		}
@@ -66,7 +66,7 @@ func (s *View) Recalled(n vm.Note) *model.Disk {
 // Each list has the newest first.
 func (s *View) laterThan(d *model.Disk) (kept, unreported []vm.Note) {
 	for _, n := range d.Later.All() {
-		switch record, h := s.Disk(n.Disk), s.StoredHosts.Get(n.Host); {
+		switch record, h := s.Disk(n.Disk), s.hosts.Get(n.Host); {
 		case d.RanOn && n.Version == vm.Undated: // It may be a mere copy, and the earlier release took the running guest's word too.
 		case record != nil && record.State != vm.DiskDeleting:
 			kept = append(kept, n)

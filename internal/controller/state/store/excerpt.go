@@ -10,9 +10,9 @@ import (
 // With returns a state for reading that holds only the excerpt and the pools and networks of its time. It shares the present ledger.
 func (s *View) With(e *model.Excerpt) *View {
 	past := New()
-	past.StoredLedger = s.StoredLedger
-	past.Addresses.Pools = s.Addresses.poolsAt(e.Version)
-	past.Network = s.Network.At(e.Version)
+	past.ledger = s.ledger
+	past.settings.Pools = s.settings.PoolsAt(e.Version)
+	past.settings.Network = s.settings.Network.At(e.Version)
 	past.StoreTenant(e.Tenant)
 	t := past.EditTenant(e.Tenant.ID)
 	for _, g := range e.Groups {

@@ -22,9 +22,9 @@ func (s *View) ExposedHosts() (hosts []string) {
 	told := fleet.Outside
 	fleet.Outside.Reported = nil
 	closed := func(a policy.Addr) bool {
-		return told.Closes(a) && s.Enforced(id.Fleet, ReportedSince(s.Network.Reported, a))
+		return told.Closes(a) && s.Enforced(id.Fleet, ReportedSince(s.settings.Network.Reported, a))
 	}
-	for h := range s.StoredLedger.Hosts() {
+	for h := range s.ledger.Hosts() {
 		record, _ := s.Host(h.ID)
 		var open []string
 		for _, a := range record.Exposed {
@@ -47,7 +47,7 @@ func (s *View) RecordsAddresses(host id.Host, q *wire.Request) id.Version {
 	if q.Exposed == nil || len(*q.Exposed)+len(q.Sheltered) == 0 {
 		return 0
 	}
-	h := s.StoredHosts.Get(host)
+	h := s.hosts.Get(host)
 	isNew := func(a policy.Addr) bool {
 		_, exposed := slices.BinarySearch(h.Exposed, a)
 		_, sheltered := slices.BinarySearch(h.Sheltered, a)
@@ -56,22 +56,22 @@ func (s *View) RecordsAddresses(host id.Host, q *wire.Request) id.Version {
 	if h == nil || slices.ContainsFunc(*q.Exposed, isNew) || slices.ContainsFunc(q.Sheltered, isNew) {
 		return 0
 	}
-	return s.StoredLedger.Version()
+	return s.ledger.Version()
 }
 
 // ClosedForWantOfRoom counts the addresses that no host has, and that are closed because the hosts' own are too scattered to be listed exactly.
 func (s *View) ClosedForWantOfRoom() int {
-	network, _ := s.StoredLedger.Network()
-	return network.Outside.Reported.Size() - len(s.Network.Reported)
+	network, _ := s.ledger.Network()
+	return network.Outside.Reported.Size() - len(s.settings.Network.Reported)
 }
 
 // BarredResolvers lists the guests' resolvers to which no host forwards, since they are at a machine's address, a VM's or a reserved one.
 func (s *View) BarredResolvers() (addrs []string) {
-	if len(s.Network.Resolvers) == 0 {
+	if len(s.settings.Network.Resolvers) == 0 {
 		return nil
 	}
 	fleet := s.AsHostsSeeIt()
-	for _, r := range s.Network.Resolvers {
+	for _, r := range s.settings.Network.Resolvers {
 		if fleet.Bars(r.Addr, policy.UDP, policy.DNSPort) != policy.Allow {
 			addrs = append(addrs, r.Addr.String())
 		}
@@ -81,8 +81,8 @@ func (s *View) BarredResolvers() (addrs []string) {
 
 func (s *View) AsHostsSeeIt() *policy.Fleet {
 	fleet := new(policy.Fleet)
-	fleet.Network, _ = s.StoredLedger.Network()
-	for h := range s.StoredLedger.Hosts() {
+	fleet.Network, _ = s.ledger.Network()
+	for h := range s.ledger.Hosts() {
 		fleet.Route(h.Route())
 	}
 	return fleet
@@ -90,7 +90,7 @@ func (s *View) AsHostsSeeIt() *policy.Fleet {
 
 // RoutedAddresses are a host's tunnel and NAT addresses, in order, or none before its first session.
 func (s *View) RoutedAddresses(host id.Host) []policy.Addr {
-	h := s.StoredLedger.Host(host)
+	h := s.ledger.Host(host)
 	if h == nil || h.Latest == 0 {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (s *View) RoutedAddresses(host id.Host) []policy.Addr {
 // Uncovered returns what lists those of a host's further addresses that must be closed one by one.
 // A network may have been opened since the host's report.
 func (s *View) Uncovered() func(*HostEntry) []policy.Addr {
-	network, _ := s.StoredLedger.Network()
+	network, _ := s.ledger.Network()
 	network.Outside.Reported = nil
 	return func(h *HostEntry) []policy.Addr {
 		return append(slices.DeleteFunc(slices.Clone(h.Sheltered), network.Outside.Closes), h.Exposed...)

@@ -33,11 +33,11 @@ func (s *View) GroupName(owner id.Tenant, g id.Group) string {
 
 // Groups lists a tenant's groups.
 func (s *View) Groups(owner id.Tenant, cursor string, limit int) model.Page[*model.Group] {
-	t := s.StoredTenants.Get(owner)
+	t := s.tenants.Get(owner)
 	if t == nil {
 		return model.Page[*model.Group]{}
 	}
-	return pageByName(s, t.GroupNames(), &t.GroupRenames, cursor, limit, func(_ string, key id.Group) (*model.Group, bool) {
+	return pageByName(s, t.GroupNames(), &t.groupRenames, cursor, limit, func(_ string, key id.Group) (*model.Group, bool) {
 		g := t.Group(key)
 		return g, g != nil
 	})

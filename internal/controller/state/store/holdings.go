@@ -13,16 +13,16 @@ import (
 func (s *View) VMCount() int { return s.vmCount }
 
 // HostIDs lists the hosts, in no order.
-func (s *View) HostIDs() []id.Host { return slices.Collect(s.StoredHosts.Keys()) }
+func (s *View) HostIDs() []id.Host { return slices.Collect(s.hosts.Keys()) }
 
 // AbsentHosts returns those that are not HostLit.
 func (s *View) AbsentHosts(sight func(rollout.SessionRef) rollout.Sighting) map[id.Host]model.Presence {
 	absent := map[id.Host]model.Presence{}
-	for key := range s.StoredHosts.Keys() {
-		h, live := s.StoredLedger.Host(key), s.StoredLedger.Live(key)
+	for key := range s.hosts.Keys() {
+		h, live := s.ledger.Host(key), s.ledger.Live(key)
 		switch said := sight(rollout.SessionRef{Host: key, Session: h.Latest}); {
 		case live && said.Lit():
-		case live && said.Lease == 0 || s.StoredLedger.MayHoldOldLease(h):
+		case live && said.Lease == 0 || s.ledger.MayHoldOldLease(h):
 			absent[key] = model.HostUnseen
 		default:
 			absent[key] = model.HostDark
@@ -33,19 +33,19 @@ func (s *View) AbsentHosts(sight func(rollout.SessionRef) rollout.Sighting) map[
 
 // Drained reports whether a host is cordoned, and has no VM.
 func (s *View) Drained(target id.Host) bool {
-	h := s.StoredHosts.Get(target)
+	h := s.hosts.Get(target)
 	return h != nil && h.Cordoned && h.VMs == 0
 }
 
 // Occupied reports whether a host has a VM.
 func (s *View) Occupied(target id.Host) bool {
-	h := s.StoredHosts.Get(target)
+	h := s.hosts.Get(target)
 	return h != nil && h.VMs > 0
 }
 
 // AssetsOn lists a host's VMs.
 func (s *View) AssetsOn(target id.Host) (assets []model.Asset) {
-	for v, owner := range s.StoredHosts.Get(target).residents.All() {
+	for v, owner := range s.hosts.Get(target).residents.All() {
 		assets = append(assets, model.Asset{Tenant: numberIn[id.Tenant](owner), VM: numberIn[id.VM](v)})
 	}
 	return assets
@@ -58,7 +58,7 @@ func (s *View) Holding(a model.Asset) model.Holding {
 		var v model.VM
 		v.Unpack(new(readerOf(packed)))
 		h.Name, h.Host, h.Holds = v.Name, v.Host, v.Holds()
-	} else if f := s.Floating.Get(a.Addr); f != nil && f.Tenant == a.Tenant && s.HolderID(a.Tenant, a.Addr) == 0 {
+	} else if f := s.floating.Get(a.Addr); f != nil && f.Tenant == a.Tenant && s.HolderID(a.Tenant, a.Addr) == 0 {
 		h.Holds[model.HeldFloating] = 1
 	} else {
 		return h
@@ -71,12 +71,12 @@ func (s *View) Holding(a model.Asset) model.Holding {
 func (s *View) Assets() iter.Seq[model.Asset] {
 	return func(yield func(model.Asset) bool) {
 		var assets []model.Asset
-		for _, t := range ByKey(&s.StoredTenants) {
+		for _, t := range byKey(&s.tenants) {
 			assets = assets[:0]
 			for _, v := range t.VMNames().IDs() {
 				assets = append(assets, model.Asset{Tenant: t.ID, VM: v})
 			}
-			for addr := range t.Floating.All() {
+			for addr := range t.floating.All() {
 				assets = append(assets, model.Asset{Tenant: t.ID, Addr: addr})
 			}
 			slices.SortFunc(assets, model.Asset.Compare)
@@ -92,13 +92,13 @@ func (s *View) Assets() iter.Seq[model.Asset] {
 // TouchedSince lists, in order, the assets whose Holding may differ in an earlier copy of the state, and all those on some hosts.
 // Its cost is that of the writes between the two, and of a look at each host.
 func (s *View) TouchedSince(earlier *View, also func(id.Host) bool) (assets []model.Asset) {
-	addrs := s.Floating.Written(&earlier.Floating)
-	for h := range s.StoredHosts.Keys() {
+	addrs := s.floating.Written(&earlier.floating)
+	for h := range s.hosts.Keys() {
 		if also(h) {
 			assets = append(assets, s.AssetsOn(h)...)
 		}
 	}
-	for _, t := range model.SortedSet(s.StoredTenants.Written(&earlier.StoredTenants)) {
+	for _, t := range model.SortedSet(s.tenants.Written(&earlier.tenants)) {
 		for d := range s.TenantOrNone(t).pages.Since(earlier.TenantOrNone(t).pages) {
 			if d.Key[0] == keyVM {
 				assets = append(assets, model.Asset{Tenant: t, VM: numberIn[id.VM](d.Key[1:])})
@@ -107,7 +107,7 @@ func (s *View) TouchedSince(earlier *View, also func(id.Host) bool) (assets []mo
 		}
 	}
 	for _, addr := range model.SortedSet(addrs) {
-		for _, f := range [...]*model.Floating{earlier.Floating.Get(addr), s.Floating.Get(addr)} {
+		for _, f := range [...]*model.Floating{earlier.floating.Get(addr), s.floating.Get(addr)} {
 			if f != nil {
 				assets = append(assets, model.Asset{Tenant: f.Tenant, Addr: addr})
 			}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -13,29 +14,30 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
+// HostEntry is a host, with the indexes of what it holds.
 type HostEntry struct {
 	cow.Editable
 	model.Host
 	residents cow.Tree // its VMs, each with its tenant
-	Disks     cow.Sorted[id.Disk, *model.Disk]
-	Bases     cow.Map[model.BaseFile, int] // how many of them lie on each
+	disks     cow.Sorted[id.Disk, *model.Disk]
+	bases     cow.Map[model.BaseFile, int] // how many of them lie on each
 }
 
 // StoreHost takes a host that is being loaded, or one that has yet to join and so is not open.
 func (s *Txn) StoreHost(record model.Host) {
 	h := &HostEntry{Host: record}
-	cow.Add(&s.StoredHosts, s.Gen, h.ID, h)
-	s.HostNames.Set(s.Gen, fold.Text(h.Name), h.ID)
+	cow.Add(&s.hosts, s.gen, h.ID, h)
+	s.hostNames.Set(s.gen, fold.Text(h.Name), h.ID)
 	s.CountInZone(h.Zone, +1)
 	s.SetSlowness(h, h.Slow)
 }
 
-// EditHost returns a host for writing, or nil. What hosts.Get returns may be in a frozen copy too.
-func (s *Txn) EditHost(target id.Host) *HostEntry { return cow.Edit(&s.StoredHosts, s.Gen, target) }
+// EditHost returns a host for writing, or nil. What HostEntry returns may be in a frozen copy too.
+func (s *Txn) EditHost(target id.Host) *HostEntry { return cow.Edit(&s.hosts, s.gen, target) }
 
 // UpdateHost keeps the place among the open hosts of a host from EditHost in step with an edit.
 func (s *Txn) UpdateHost(h *HostEntry, edit func()) {
-	if s.Loading { // Load places each host once, at its end
+	if s.loading { // Load places each host once, at its end
 		edit()
 		return
 	}
@@ -46,20 +48,20 @@ func (s *Txn) UpdateHost(h *HostEntry, edit func()) {
 		return
 	}
 	if wasOpen {
-		s.OpenHosts.Remove(s.Gen, was)
+		s.openHosts.Remove(s.gen, was)
 	}
-	s.ListIfOpen(h)
+	s.listIfOpen(h)
 }
 
-func (s *Txn) ListIfOpen(h *HostEntry) {
+func (s *Txn) listIfOpen(h *HostEntry) {
 	if h.Open() {
-		s.OpenHosts.Add(s.Gen, SlotOf(&h.Host))
+		s.openHosts.Add(s.gen, SlotOf(&h.Host))
 	}
 }
 
 // Host returns a host by id.
 func (s *View) Host(target id.Host) (model.Host, bool) {
-	if h := s.StoredHosts.Get(target); h != nil {
+	if h := s.hosts.Get(target); h != nil {
 		return h.Host, true
 	}
 	return model.Host{}, false
@@ -67,18 +69,18 @@ func (s *View) Host(target id.Host) (model.Host, bool) {
 
 // HostNamed returns a host by name.
 func (s *View) HostNamed(name string) (model.Host, bool) {
-	h := s.HostNames.Get(fold.Text(name))
+	h := s.hostNames.Get(fold.Text(name))
 	return s.Host(h)
 }
 
 // Hosts lists the hosts.
 func (s *View) Hosts(cursor string, limit int) model.Page[model.Host] {
-	return page(&s.HostNames, cursor, limit, fold.Text, func(_ string, h id.Host) (model.Host, bool) { return s.Host(h) })
+	return page(&s.hostNames, cursor, limit, fold.Text, func(_ string, h id.Host) (model.Host, bool) { return s.Host(h) })
 }
 
 // Admits reports whether the host is enrolled with that key, and neither revoked nor suspended.
 func (s *View) Admits(target id.Host, key [32]byte) bool {
-	h := s.StoredHosts.Get(target)
+	h := s.hosts.Get(target)
 	return h != nil && !h.Revoked && !h.Suspended && h.Key == key
 }
 
@@ -93,9 +95,9 @@ func (s *View) StrayGuestOn(h *HostEntry, maintenance bool) *model.Failure {
 	if s.OwesCensus(h) {
 		return &model.Failure{Why: fmt.Sprintf("host %s has yet to say whether it runs a guest that the restored backup lacks; drain it again once it has rejoined with its store, or is declared off", h.Name)}
 	}
-	for _, d := range h.Disks.Values() {
+	for _, d := range h.disks.Values() {
 		switch {
-		case d.State != vm.DiskKept || s.StoredLedger.Host(h.ID).Off:
+		case d.State != vm.DiskKept || s.ledger.Host(h.ID).Off:
 		case d.MayBeOccupied && maintenance:
 			return &model.Failure{VM: d.VM, Why: fmt.Sprintf("host %s has yet to say whether a guest still runs on the kept disk %s; ask again once its agent is back, or it is declared off", h.Name, d.ID)}
 		case d.Signs.Has(vm.Occupied):
@@ -107,8 +109,8 @@ func (s *View) StrayGuestOn(h *HostEntry, maintenance bool) *model.Failure {
 
 // SlowHosts lists them, the slowest first.
 func (s *View) SlowHosts() (slow []rollout.SlowHost) {
-	for host := range s.StoredSlowHosts.Keys() {
-		slow = append(slow, rollout.SlowHost{Host: host, Delay: s.StoredHosts.Get(host).Slow.Delay})
+	for host := range s.slowHosts.Keys() {
+		slow = append(slow, rollout.SlowHost{Host: host, Delay: s.hosts.Get(host).Slow.Delay})
 	}
 	slices.SortFunc(slow, rollout.SlowestFirst)
 	return slow
@@ -116,8 +118,8 @@ func (s *View) SlowHosts() (slow []rollout.SlowHost) {
 
 // SlowHostsChange reports whether the command is worth logging: it has other hosts, or a delay that differs by half.
 func (s *View) SlowHostsChange(c *model.SlowHosts) bool {
-	return len(c.Hosts) != s.StoredSlowHosts.Len() || slices.ContainsFunc(c.Hosts, func(found rollout.SlowHost) bool {
-		h := s.StoredHosts.Get(found.Host)
+	return len(c.Hosts) != s.slowHosts.Len() || slices.ContainsFunc(c.Hosts, func(found rollout.SlowHost) bool {
+		h := s.hosts.Get(found.Host)
 		return h != nil && 2*max(h.Slow.Delay, found.Delay) > 3*min(h.Slow.Delay, found.Delay)
 	})
 }
@@ -125,9 +127,9 @@ func (s *View) SlowHostsChange(c *model.SlowHosts) bool {
 func (s *Txn) SetSlowness(h *HostEntry, slow model.Slowness) {
 	s.UpdateHost(h, func() { h.Slow = slow })
 	if slow.Delay != 0 {
-		s.StoredSlowHosts.Set(s.Gen, h.ID, struct{}{})
+		s.slowHosts.Set(s.gen, h.ID, struct{}{})
 	} else {
-		s.StoredSlowHosts.Delete(s.Gen, h.ID)
+		s.slowHosts.Delete(s.gen, h.ID)
 	}
 }
 
@@ -140,10 +142,45 @@ func (s *View) CheckStoreIsFree(store id.Store, name string) *model.Error {
 	if store == 0 {
 		return nil
 	}
-	for _, target := range s.HostNames.All() {
-		if h := s.StoredHosts.Get(target); h.Store.ID == store && h.Disks.Len() > 0 && !strings.EqualFold(h.Name, name) {
+	for _, target := range s.hostNames.All() {
+		if h := s.hosts.Get(target); h.Store.ID == store && h.disks.Len() > 0 && !strings.EqualFold(h.Name, name) {
 			return model.Refuse(model.CodeConflict, "name", "this folder's qemu/ holds the disks of host %s: revoke that host and enrol under its name, or move qemu/ away", h.Name)
 		}
 	}
 	return nil
 }
+
+// HostEntry returns a host for reading, or nil.
+func (s *View) HostEntry(target id.Host) *HostEntry { return s.hosts.Get(target) }
+
+// HostCount is how many hosts there are.
+func (s *View) HostCount() int { return s.hosts.Len() }
+
+// EachHost yields the hosts, in no order.
+func (s *View) EachHost() iter.Seq[*HostEntry] { return s.hosts.Values() }
+
+// AllHosts lists the hosts by id.
+func (s *View) AllHosts() []*HostEntry { return byKey(&s.hosts) }
+
+// HostsByName lists the hosts' ids in the order of their names.
+func (s *View) HostsByName() []id.Host { return s.hostNames.Values() }
+
+// Disks lists the host's disks by id.
+func (h *HostEntry) Disks() []*model.Disk { return h.disks.Values() }
+
+// HasBase reports whether one of the host's disks lies on a file.
+func (h *HostEntry) HasBase(base model.BaseFile) bool { return h.bases.Get(base) > 0 }
+
+// DropHost forgets a host that has no VMs or disks.
+func (s *Txn) DropHost(h *HostEntry) {
+	if h.Open() {
+		s.openHosts.Remove(s.gen, SlotOf(&h.Host))
+	}
+	s.CountInZone(h.Zone, -1)
+	s.slowHosts.Delete(s.gen, h.ID)
+	s.hostNames.Delete(s.gen, fold.Text(h.Name))
+	s.hosts.Delete(s.gen, h.ID)
+}
+
+// HostIDNamed returns the host that has a name, or zero.
+func (s *View) HostIDNamed(name string) id.Host { return s.hostNames.Get(fold.Text(name)) }

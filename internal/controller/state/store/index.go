@@ -14,58 +14,56 @@ func (s *Txn) StoreToken(t *model.Token) {
 	if old := s.Token(t.ID); old != nil {
 		s.DropToken(old)
 	}
-	s.StoredTokens.Set(s.Gen, t.ID, t)
+	s.tokens.Set(s.gen, t.ID, t)
 	if t.Parent != 0 {
-		s.descents.Add(s.Gen, descent{t.Parent, t.ID})
+		s.descents.Add(s.gen, descent{t.Parent, t.ID})
 	}
 	if t.Suspended || t.MakerUnknown {
-		s.TokensToReview.Set(s.Gen, t.ID, t)
+		s.unreviewed.Set(s.gen, t.ID, t)
 	}
 	if t.Suspended {
 		s.suspendedTokens++
 	}
 	if t.Expires != 0 {
-		s.Expiring.Set(s.Gen, t.ID, t)
+		s.expiring.Set(s.gen, t.ID, t)
 	}
 	for _, hash := range t.Hashes() {
-		s.TokenHashes.Set(s.Gen, hash, t)
+		s.tokenHashes.Set(s.gen, hash, t)
 	}
 	owned := s.tokensOf.Get(t.Tenant)
-	owned.Set(s.Gen, t.ID, t)
-	s.tokensOf.Set(s.Gen, t.Tenant, owned)
+	owned.Set(s.gen, t.ID, t)
+	s.tokensOf.Set(s.gen, t.Tenant, owned)
 }
 
 func (s *Txn) DropToken(t *model.Token) {
-	s.StoredTokens.Delete(s.Gen, t.ID)
-	s.Expiring.Delete(s.Gen, t.ID)
-	s.descents.Delete(s.Gen, descent{t.Parent, t.ID})
-	s.TokensToReview.Delete(s.Gen, t.ID)
+	s.tokens.Delete(s.gen, t.ID)
+	s.expiring.Delete(s.gen, t.ID)
+	s.descents.Delete(s.gen, descent{t.Parent, t.ID})
+	s.unreviewed.Delete(s.gen, t.ID)
 	if t.Suspended {
 		s.suspendedTokens--
 	}
 	for _, hash := range t.Hashes() {
-		s.TokenHashes.Delete(s.Gen, hash)
+		s.tokenHashes.Delete(s.gen, hash)
 	}
 	owned := s.tokensOf.Get(t.Tenant)
-	owned.Delete(s.Gen, t.ID)
+	owned.Delete(s.gen, t.ID)
 	if owned.Len() == 0 {
-		s.tokensOf.Delete(s.Gen, t.Tenant)
+		s.tokensOf.Delete(s.gen, t.Tenant)
 	} else {
-		s.tokensOf.Set(s.Gen, t.Tenant, owned)
+		s.tokensOf.Set(s.gen, t.Tenant, owned)
 	}
 }
 
-func (s *Txn) StoreLoadedGroup(g *model.Group) { s.StoreGroup(model.Diff[model.Group]{After: g}) }
-
-func (s *View) CheckGroup(g *model.Group) error {
-	if s.StoredTenants.Get(g.Tenant) == nil {
+func (s *View) checkGroup(g *model.Group) error {
+	if s.tenants.Get(g.Tenant) == nil {
 		return fmt.Errorf("%s has no tenant", g.ID)
 	}
 	return checkKey(g.Name, 0)
 }
 
-func (s *View) CheckVM(v *model.VM) error {
-	if s.StoredTenants.Get(v.Tenant) == nil || s.StoredHosts.Get(v.Host) == nil {
+func (s *View) checkVM(v *model.VM) error {
+	if s.tenants.Get(v.Tenant) == nil || s.hosts.Get(v.Host) == nil {
 		return fmt.Errorf("%s has no tenant or no host", v.ID)
 	}
 	return checkKey(v.Name, v.ID)

@@ -88,7 +88,7 @@ func (l *Lookahead) ReadVMs(s *View, wanted []Wanted, use func(*Wanted, model.Pa
 			}
 			return w.Tenant
 		}
-		cow.GetEach(&s.StoredTenants, some, tenantOf, func(w *Wanted, t *TenantEntry) {
+		cow.GetEach(&s.tenants, some, tenantOf, func(w *Wanted, t *TenantEntry) {
 			if t == nil {
 				t = &emptyTenant
 			}
@@ -111,4 +111,19 @@ func PrefetchVMs[T any](s *View, items []T, vmOf func(*T) id.VM) int {
 	var l Lookahead
 	l.ReadVMs(s, wanted, func(*Wanted, model.PackedVM) {})
 	return l.sum
+}
+
+// EachToken looks up the token of each item, which is nil if it does not exist. The cache misses overlap.
+func EachToken[T any](s *View, items []T, key func(*T) model.TokenID, use func(*T, *model.Token)) {
+	cow.GetEach(&s.tokens, items, key, use)
+}
+
+// EachTenant is EachToken for tenants.
+func EachTenant[T any](s *View, items []T, key func(*T) id.Tenant, use func(*T, *TenantEntry)) {
+	cow.GetEach(&s.tenants, items, key, use)
+}
+
+// Peek reads fields that lie about a cache line apart. The result means nothing, but the caller must use it.
+func (t *TenantEntry) Peek() int {
+	return int(t.ID) + t.Quotas.Rules + t.Usage.Rules + t.floating.Len() + len(t.Quarantines) + len(t.groupRenames.list)
 }

@@ -15,7 +15,7 @@ import (
 
 // PoolAt returns the block of the pool that holds an address, if any does.
 func (s *View) PoolAt(a policy.Addr) (policy.Prefix, bool) {
-	for _, p := range s.Addresses.Pools {
+	for _, p := range s.settings.Pools {
 		if p.Prefix.Contains(a) {
 			return p.Prefix, true
 		}
@@ -25,12 +25,12 @@ func (s *View) PoolAt(a policy.Addr) (policy.Prefix, bool) {
 
 // AddressesOf lists all that a host is known to have or to be about to use. Some may be zero.
 func (s *View) AddressesOf(host id.Host) []policy.Addr {
-	h := s.StoredLedger.Host(host)
+	h := s.ledger.Host(host)
 	if h == nil {
 		return nil
 	}
 	addrs := []policy.Addr{h.Tunnel.Addr, h.NAT}
-	if record := s.StoredHosts.Get(host); record != nil {
+	if record := s.hosts.Get(host); record != nil {
 		addrs = slices.Concat(addrs, []policy.Addr{h.Expected, record.JoinsFrom.Addr}, record.Exposed, record.Sheltered)
 	}
 	return addrs
@@ -43,14 +43,14 @@ func (s *Txn) IndexAddresses(host id.Host) {
 		return found
 	}
 	if slices.ContainsFunc(s.AddressesOf(host), inPool) {
-		s.hostsInPools.Set(s.Gen, host, true)
+		s.hostsInPools.Set(s.gen, host, true)
 	} else if s.hostsInPools.Get(host) {
-		s.hostsInPools.Delete(s.Gen, host)
+		s.hostsInPools.Delete(s.gen, host)
 	}
 }
 
 func (s *Txn) IndexAllAddresses() {
-	for h := range s.StoredLedger.Hosts() {
+	for h := range s.ledger.Hosts() {
 		s.IndexAddresses(h.ID)
 	}
 }
@@ -61,11 +61,11 @@ func (s *View) MachinesInPools() map[policy.Addr]string {
 	for host := range s.hostsInPools.Keys() {
 		for _, a := range s.AddressesOf(host) {
 			if _, inPool := s.PoolAt(a); inPool {
-				names[a] = "host " + s.StoredHosts.Get(host).Name
+				names[a] = "host " + s.hosts.Get(host).Name
 			}
 		}
 	}
-	for _, c := range s.StoredControllers {
+	for _, c := range s.settings.Controllers {
 		for _, a := range c.IPs() {
 			if _, inPool := s.PoolAt(a); inPool {
 				names[a] = "controller " + c.Name
@@ -83,7 +83,7 @@ func (s *View) AddressClashes() (clashes []string) {
 	}
 	owners := s.owners(func(a policy.Addr) bool { return machines[a] != "" })
 	for _, a := range slices.Sorted(maps.Keys(owners)) {
-		clashes = append(clashes, fmt.Sprintf("%s (%s, and tenant %s)", a, machines[a], s.StoredTenants.Get(owners[a]).Name))
+		clashes = append(clashes, fmt.Sprintf("%s (%s, and tenant %s)", a, machines[a], s.tenants.Get(owners[a]).Name))
 	}
 	return clashes
 }

@@ -13,9 +13,9 @@ import (
 // LookUpName says what has a name or an id at the state's version.
 func (s *View) LookUpName(owner id.Tenant, n names.Name) names.Answer {
 	t := s.TenantOrNone(owner)
-	a := names.Answer{Fact: names.Fact{Target: s.TargetOf(owner, n), At: s.StoredLedger.Version()}, Hosts: s.StoredLedger.Reach(owner)}
+	a := names.Answer{Fact: names.Fact{Target: s.TargetOf(owner, n), At: s.ledger.Version()}, Hosts: s.ledger.Reach(owner)}
 	if a.Target.Group != 0 {
-		a.MembersFrom, a.Quarantined = s.StoredLedger.Naming(owner).GroupsSince, slices.ContainsFunc(t.Quarantines, IsProper)
+		a.MembersFrom, a.Quarantined = s.ledger.Naming(owner).GroupsSince, slices.ContainsFunc(t.Quarantines, IsProper)
 		a.HasMembers = t.hasMembersInForce(a.Target.Group)
 	}
 	a.HasChildren = t.hasNamesBeneath(n)
@@ -25,7 +25,7 @@ func (s *View) LookUpName(owner id.Tenant, n names.Name) names.Answer {
 // MustNameGroups reports whether the tenant's NamesGroups must be logged before a host is told of a name.
 // That goes for an absent group too, or its first member would not wait for the host that denies it.
 func (s *View) MustNameGroups(owner id.Tenant, n names.Name) bool {
-	return n.Group && s.StoredLedger.Naming(owner).GroupsSince == 0
+	return n.Group && s.ledger.Naming(owner).GroupsSince == 0
 }
 
 func (t *TenantEntry) hasNamesBeneath(n names.Name) bool {

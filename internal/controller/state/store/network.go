@@ -12,28 +12,28 @@ import (
 )
 
 // OutsideNetworks returns the networks that the operator has opened or closed. The caller must not modify them.
-func (s *View) OutsideNetworks() []model.OutsideNetwork { return s.Network.Networks }
+func (s *View) OutsideNetworks() []model.OutsideNetwork { return s.settings.Network.Networks }
 
 // Outside returns what hosts are told of the networks and the resolvers. A floating pool counts as opened when it was added.
 func (s *View) Outside() (outside policy.Outside) {
-	for _, p := range s.Network.Public {
+	for _, p := range s.settings.Network.Public {
 		if !p.Suspended && !s.ClosedSince(p) {
 			outside.Opened = append(outside.Opened, p.Prefix)
 		}
 	}
-	for _, n := range s.Network.Networks {
+	for _, n := range s.settings.Network.Networks {
 		if n.Open {
 			outside.Opened = append(outside.Opened, n.Prefix)
 		} else {
 			outside.Closed = append(outside.Closed, n.Prefix)
 		}
 	}
-	for _, r := range s.Network.Resolvers {
+	for _, r := range s.settings.Network.Resolvers {
 		outside.Resolvers = append(outside.Resolvers, r.Addr)
 	}
-	outside.Delegation = s.Network.Delegation
+	outside.Delegation = s.settings.Network.Delegation
 	var reported []policy.Addr
-	for _, r := range s.Network.Reported {
+	for _, r := range s.settings.Network.Reported {
 		reported = append(reported, r.Addr)
 	}
 	outside.Reported = policy.Cover(model.SortedSet(reported), MaxReported) // The past's are in no order.
@@ -42,7 +42,7 @@ func (s *View) Outside() (outside policy.Outside) {
 
 // FloatingRest is how long a released floating address is kept from other tenants.
 func (s *View) FloatingRest() time.Duration {
-	if rest := s.Network.FloatingRest; rest != nil {
+	if rest := s.settings.Network.FloatingRest; rest != nil {
 		return *rest
 	}
 	return model.DefaultFloatingRest
@@ -61,11 +61,11 @@ func (s *View) CheckMTU(mtu int) *model.Error {
 	if mtu < policy.MinMTU || mtu > policy.MaxMTU {
 		return model.Refuse(model.CodeInvalid, "mtu", "the MTU between hosts must be from %d to %d, not %d", policy.MinMTU, policy.MaxMTU, mtu)
 	}
-	if network, _ := s.StoredLedger.Network(); network.GuestMTU()+policy.TunnelOverhead == mtu {
+	if network, _ := s.ledger.Network(); network.GuestMTU()+policy.TunnelOverhead == mtu {
 		return nil
 	}
 	var running []string
-	for h := range s.StoredLedger.Hosts() {
+	for h := range s.ledger.Hosts() {
 		record, _ := s.Host(h.ID)
 		for _, v := range s.HostVMs(h.ID, "", record.VMs).Items {
 			if t, _ := s.Tenant(v.Tenant); !v.Stopped || v.Reported == vm.Ignored {
@@ -81,13 +81,13 @@ func (s *View) CheckMTU(mtu int) *model.Error {
 
 // Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its NAT address, those at which it is expected or that it is leaving, and the controllers'.
 func (s *View) Machines(yield func(policy.Endpoint) bool) {
-	network, _ := s.StoredLedger.Network()
+	network, _ := s.ledger.Network()
 	for _, m := range model.WithoutPorts(slices.Concat(network.Controllers, network.Expected, network.Leaving)) {
 		if !yield(m) {
 			return
 		}
 	}
-	for h := range s.StoredLedger.Hosts() {
+	for h := range s.ledger.Hosts() {
 		if h.Tunnel != (policy.Endpoint{}) && !yield(h.Tunnel) {
 			return
 		}
@@ -99,8 +99,8 @@ func (s *View) Machines(yield func(policy.Endpoint) bool) {
 
 // TunnelOf is one host's part of Machines, with the addresses that any host is leaving.
 func (s *View) TunnelOf(host id.Host) []policy.Endpoint {
-	network, _ := s.StoredLedger.Network()
-	machines, h := model.WithoutPorts(network.Leaving), s.StoredLedger.Host(host)
+	network, _ := s.ledger.Network()
+	machines, h := model.WithoutPorts(network.Leaving), s.ledger.Host(host)
 	if h == nil {
 		return machines
 	}
@@ -114,7 +114,7 @@ func (s *View) TunnelOf(host id.Host) []policy.Endpoint {
 
 // PublicPools returns the blocks of the pools that VMs may call.
 func (s *View) PublicPools() (prefixes []policy.Prefix) {
-	for _, p := range s.Network.Public {
+	for _, p := range s.settings.Network.Public {
 		prefixes = append(prefixes, p.Prefix)
 	}
 	return prefixes
@@ -122,7 +122,7 @@ func (s *View) PublicPools() (prefixes []policy.Prefix) {
 
 // IsNAT reports whether some host masquerades as the address.
 func (s *View) IsNAT(a policy.Addr) bool {
-	for h := range s.StoredLedger.Hosts() {
+	for h := range s.ledger.Hosts() {
 		if h.NAT == a && a != 0 {
 			return true
 		}
@@ -132,7 +132,7 @@ func (s *View) IsNAT(a policy.Addr) bool {
 
 // ClosedSince reports whether a later closure has taken back a floating pool's opening.
 func (s *View) ClosedSince(pool model.OutsideNetwork) bool {
-	return slices.ContainsFunc(s.Network.Networks, func(n model.OutsideNetwork) bool {
+	return slices.ContainsFunc(s.settings.Network.Networks, func(n model.OutsideNetwork) bool {
 		return n.ClosesPools && n.Since > pool.Since && n.Prefix.Covers(pool.Prefix)
 	})
 }

@@ -144,3 +144,6 @@ func (t *SlotTree) Visit(least Load, yield func(Slot) bool) bool {
 	}
 	return t.left.Visit(least, yield) && (!t.Slot.free().covers(least) || yield(*t.Slot)) && t.right.Visit(least, yield)
 }
+
+// OpenHosts returns a copy, which its holder may write to in a generation of its own.
+func (s *View) OpenHosts() OpenHosts { return s.openHosts }

@@ -11,7 +11,7 @@ import (
 
 // Operation returns what a write still asks of a tenant's VMs or, with id.Fleet, of all tenants'. View.Enforced has the rest.
 func (s *View) Operation(t id.Tenant, v id.Version) (op model.Operation) {
-	for key := range s.Operations.conditionsOf(t, v) {
+	for key := range s.operations.conditionsOf(t, v) {
 		op.Open = append(op.Open, model.Condition{Tenant: key.Tenant, VM: key.VM, Trouble: s.trouble(key.VM, v)})
 	}
 	if owner, sweep := s.SweepOf(t, v); sweep != nil {
@@ -19,9 +19,9 @@ func (s *View) Operation(t id.Tenant, v id.Version) (op model.Operation) {
 			op.Open = append(op.Open, model.Condition{Tenant: owner, VM: left})
 		}
 	}
-	op.Failure = s.Operations.FailureOf(t, v)
-	forgotten := s.Operations.Forgotten
-	if owner := s.StoredTenants.Get(t); owner != nil {
+	op.Failure = s.operations.failureOf(t, v)
+	forgotten := s.settings.ForgottenFailure
+	if owner := s.tenants.Get(t); owner != nil {
 		forgotten = owner.ForgottenFailure
 	}
 	op.Forgotten = op.Failure == nil && op.Open == nil && v <= forgotten
@@ -31,27 +31,25 @@ func (s *View) Operation(t id.Tenant, v id.Version) (op model.Operation) {
 // Expects reports whether a write's condition on a VM is open and has no trouble, so that waiting for it makes sense.
 func (s *View) Expects(v id.Version, c model.Condition) bool {
 	_, sweep := s.SweepOf(c.Tenant, v)
-	return sweep != nil || s.Operations.Has(ConditionKey{v, c.Tenant, c.VM}) && s.trouble(c.VM, v) == ""
+	return sweep != nil || s.operations.has(ConditionKey{v, c.Tenant, c.VM}) && s.trouble(c.VM, v) == ""
 }
 
 // AwaitsVMs reports whether a record that WaitsForVMs has yet to be completed.
 func (s *View) AwaitsVMs(t id.Tenant, v id.Version) bool {
-	op, _ := s.Operations.Find(t, v)
+	op, _ := s.operations.find(t, v)
 	return op.Recorded
 }
 
 // operations holds the writes that wait for VMs.
 type operations struct {
-	All  cow.Set[model.StoredOperation]
-	Debt cow.Map[id.VM, *model.Debt]
-	// Forgotten is the newest failed operation, of any tenant, that is no longer kept.
-	Forgotten id.Version
+	all   cow.Set[model.StoredOperation]
+	debts cow.Map[id.VM, *model.Debt]
 
 	// The rest is indexes.
-	Conditions cow.Set[ConditionKey]
-	OpenCount  cow.Map[id.Tenant, int]          // of the conditions
-	NearlyPaid cow.Set[model.DebtKey]           // of the debts that say so
-	Failed     cow.Map[id.Tenant, []id.Version] // ascending, and replaced whole
+	conditions cow.Set[ConditionKey]
+	openCount  cow.Map[id.Tenant, int]          // of the conditions
+	nearlyPaid cow.Set[model.DebtKey]           // of the debts that say so
+	failed     cow.Map[id.Tenant, []id.Version] // ascending, and replaced whole
 }
 
 type ConditionKey struct {
@@ -64,18 +62,18 @@ func (a ConditionKey) Before(b ConditionKey) bool {
 	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.VM, b.VM)) < 0
 }
 
-type TenantVM struct {
+type tenantVM struct {
 	Tenant id.Tenant
 	VM     id.VM
 }
 
-func (a TenantVM) Before(b TenantVM) bool {
+func (a tenantVM) Before(b tenantVM) bool {
 	return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.VM, b.VM)) < 0
 }
 
-func (o *operations) Find(t id.Tenant, v id.Version) (model.StoredOperation, bool) {
+func (o *operations) find(t id.Tenant, v id.Version) (model.StoredOperation, bool) {
 	key := model.StoredOperation{Version: v, Tenant: t}
-	for op := range o.All.From(key) {
+	for op := range o.all.From(key) {
 		if !key.Before(op) {
 			return op, true
 		}
@@ -84,8 +82,8 @@ func (o *operations) Find(t id.Tenant, v id.Version) (model.StoredOperation, boo
 	return key, false
 }
 
-func (o *operations) Has(key ConditionKey) bool {
-	for found := range o.Conditions.From(key) {
+func (o *operations) has(key ConditionKey) bool {
+	for found := range o.conditions.From(key) {
 		return found == key
 	}
 	return false
@@ -94,7 +92,7 @@ func (o *operations) Has(key ConditionKey) bool {
 // conditionsOf yields a write's open conditions in a tenant, or with id.Fleet in all.
 func (o *operations) conditionsOf(t id.Tenant, v id.Version) func(func(ConditionKey) bool) {
 	return func(yield func(ConditionKey) bool) {
-		for key := range o.Conditions.From(ConditionKey{Version: v, Tenant: t}) {
+		for key := range o.conditions.From(ConditionKey{Version: v, Tenant: t}) {
 			if key.Version != v || t != id.Fleet && key.Tenant != t || !yield(key) {
 				return
 			}
@@ -103,15 +101,15 @@ func (o *operations) conditionsOf(t id.Tenant, v id.Version) func(func(Condition
 }
 
 func (s *View) IsOpen(t id.Tenant, v id.Version) bool {
-	for range s.Operations.conditionsOf(t, v) {
+	for range s.operations.conditionsOf(t, v) {
 		return true
 	}
 	_, sweep := s.SweepOf(t, v)
 	return sweep != nil
 }
 
-func (o *operations) FailureOf(t id.Tenant, v id.Version) *model.Failure {
-	for op := range o.All.From(model.StoredOperation{Version: v, Tenant: t}) {
+func (o *operations) failureOf(t id.Tenant, v id.Version) *model.Failure {
+	for op := range o.all.From(model.StoredOperation{Version: v, Tenant: t}) {
 		if op.Version != v || t != id.Fleet && op.Tenant != t {
 			break
 		}
@@ -124,20 +122,39 @@ func (o *operations) FailureOf(t id.Tenant, v id.Version) *model.Failure {
 
 // StoreOperation drops one that has nothing left to say.
 func (s *Txn) StoreOperation(op model.StoredOperation) {
-	o := &s.Operations
+	o := &s.operations
 	if op.Recorded || op.Failure != nil {
-		o.All.Add(s.Gen, op)
+		o.all.Add(s.gen, op)
 	} else {
-		o.All.Delete(s.Gen, op)
+		o.all.Delete(s.gen, op)
 	}
-	failed := o.Failed.Get(op.Tenant)
+	failed := o.failed.Get(op.Tenant)
 	switch i, listed := slices.BinarySearch(failed, op.Version); {
 	case listed == (op.Failure != nil):
 	case !listed:
-		o.Failed.Set(s.Gen, op.Tenant, slices.Insert(slices.Clone(failed), i, op.Version))
+		o.failed.Set(s.gen, op.Tenant, slices.Insert(slices.Clone(failed), i, op.Version))
 	case len(failed) == 1:
-		o.Failed.Delete(s.Gen, op.Tenant)
+		o.failed.Delete(s.gen, op.Tenant)
 	default:
-		o.Failed.Set(s.Gen, op.Tenant, slices.Delete(slices.Clone(failed), i, i+1))
+		o.failed.Set(s.gen, op.Tenant, slices.Delete(slices.Clone(failed), i, i+1))
 	}
 }
+
+// FindOperation returns a write's operation in a tenant. If there is none, it has only its key.
+func (s *View) FindOperation(t id.Tenant, v id.Version) (model.StoredOperation, bool) {
+	return s.operations.find(t, v)
+}
+
+// FailureOf returns why a write has failed in a tenant, or with id.Fleet in any, or nil.
+func (s *View) FailureOf(t id.Tenant, v id.Version) *model.Failure {
+	return s.operations.failureOf(t, v)
+}
+
+// FailedOperations lists a tenant's that are still kept, oldest first.
+func (s *View) FailedOperations(t id.Tenant) []id.Version { return s.operations.failed.Get(t) }
+
+// HasCondition reports whether a condition is open.
+func (s *View) HasCondition(key ConditionKey) bool { return s.operations.has(key) }
+
+// OpenConditions counts those on a tenant's VMs.
+func (s *View) OpenConditions(t id.Tenant) int { return s.operations.openCount.Get(t) }

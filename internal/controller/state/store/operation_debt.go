@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -10,30 +11,32 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
+// StoreDebt adds a debt, or replaces that of its VM.
 func (s *Txn) StoreDebt(owed *model.Debt) {
-	s.UnlistDebt(s.Operations.Debt.Get(owed.VM))
-	s.Operations.Debt.Set(s.Gen, owed.VM, owed)
+	s.unlistDebt(s.operations.debts.Get(owed.VM))
+	s.operations.debts.Set(s.gen, owed.VM, owed)
 	if owed.NearlyPaid {
-		s.Operations.NearlyPaid.Add(s.Gen, owed.Key())
+		s.operations.nearlyPaid.Add(s.gen, owed.Key())
 	}
 }
 
-func (s *Txn) UnlistDebt(owed *model.Debt) {
+func (s *Txn) unlistDebt(owed *model.Debt) {
 	if owed != nil && owed.NearlyPaid {
-		s.Operations.NearlyPaid.Delete(s.Gen, owed.Key())
+		s.operations.nearlyPaid.Delete(s.gen, owed.Key())
 	}
 }
 
-func (s *Txn) LoadDebt(owed *model.Debt) {
+func (s *Txn) loadDebt(owed *model.Debt) {
 	s.StoreDebt(owed)
 	for _, a := range owed.Asks {
 		s.OpenCondition(ConditionKey{a.Version, owed.Tenant, owed.VM})
 	}
 }
 
+// OpenCondition follows the storing of a debt with a new ask.
 func (s *Txn) OpenCondition(key ConditionKey) {
-	s.Operations.Conditions.Add(s.Gen, key)
-	cow.Count(&s.Operations.OpenCount, s.Gen, key.Tenant, +1)
+	s.operations.conditions.Add(s.gen, key)
+	cow.Count(&s.operations.openCount, s.gen, key.Tenant, +1)
 }
 
 // trouble is that of a Condition on the VM. Silence is none: only a logged failure or a lost lease is.
@@ -44,12 +47,12 @@ func (s *View) trouble(target id.VM, asked id.Version) string {
 	}
 	if v.NextDisk != 0 {
 		ofTransfer := func(a model.Ask) bool { return a.Version == asked && a.AwaitsTransfer(v) }
-		if v.Halted() && (!v.Stopped || v.MakesDisk) || v.MayHaveLeft() && s.HasLeft(v) || slices.ContainsFunc(s.Operations.Debt.Get(target).Asks, ofTransfer) {
+		if v.Halted() && (!v.Stopped || v.MakesDisk) || v.MayHaveLeft() && s.HasLeft(v) || slices.ContainsFunc(s.operations.debts.Get(target).Asks, ofTransfer) {
 			return s.TransferTrouble(v)
 		}
 	}
 	wantsOff := func(a model.Ask) bool { return a.Version == asked && a.Off }
-	if owed := s.Operations.Debt.Get(target); v.Reported == vm.Crashed && owed != nil && slices.ContainsFunc(owed.Asks, wantsOff) {
+	if owed := s.operations.debts.Get(target); v.Reported == vm.Crashed && owed != nil && slices.ContainsFunc(owed.Asks, wantsOff) {
 		return "" // The move of a VM that had crashed before only waits for its rollout.
 	}
 	if why := s.ReportedTrouble(v); why != "" {
@@ -83,3 +86,35 @@ func (s *View) ReportedTrouble(v *model.VM) string {
 func describeVM(v *model.VM, status model.Status, reason string) string {
 	return fmt.Sprintf("VM %s is %s: %s", v.Name, status, reason)
 }
+
+// Debt returns what writes still ask of a VM, or nil.
+func (s *View) Debt(v id.VM) *model.Debt { return s.operations.debts.Get(v) }
+
+// DropDebt forgets a debt whose conditions are about to be closed.
+func (s *Txn) DropDebt(owed *model.Debt) {
+	s.operations.debts.Delete(s.gen, owed.VM)
+	s.unlistDebt(owed)
+}
+
+// CloseCondition undoes OpenCondition.
+func (s *Txn) CloseCondition(key ConditionKey) {
+	s.operations.conditions.Delete(s.gen, key)
+	cow.Count(&s.operations.openCount, s.gen, key.Tenant, -1)
+}
+
+// AppendNearlyPaid appends a tenant's VMs whose debts are nearly paid, and await a version in a range.
+func (s *View) AppendNearlyPaid(vms []id.VM, t id.Tenant, first, last id.Version) []id.VM {
+	if s.operations.nearlyPaid.Len() == 0 {
+		return vms
+	}
+	for key := range s.operations.nearlyPaid.From(model.DebtKey{Tenant: t, Awaits: first}) {
+		if key.Tenant != t || key.Awaits > last {
+			break
+		}
+		vms = append(vms, key.VM)
+	}
+	return vms
+}
+
+// NearlyPaid yields those debts of all tenants.
+func (s *View) NearlyPaid() iter.Seq[model.DebtKey] { return s.operations.nearlyPaid.All() }

@@ -150,9 +150,3 @@ func (t *TenantEntry) packed(kind byte) iter.Seq[[]byte] {
 		}
 	}
 }
-
-// PackedGroups yields the tenant's groups as they are stored, by id.
-func (t *TenantEntry) PackedGroups() iter.Seq[[]byte] { return t.packed(keyGroup) }
-
-// PackedVMs yields the tenant's VMs as they are stored, by id.
-func (t *TenantEntry) PackedVMs() iter.Seq[[]byte] { return t.packed(keyVM) }

@@ -89,24 +89,24 @@ func (s *Txn) StoreGroup(diff model.Diff[model.Group]) {
 	g, was, now := diff.Either(), cmp.Or(diff.Before, &noGroup), cmp.Or(diff.After, &noGroup)
 	t := s.EditTenant(g.Tenant)
 	if diff.After == nil {
-		t.pages.Delete(s.Gen, newKey().kind(keyGroup).group(g.ID))
+		t.pages.Delete(s.gen, newKey().kind(keyGroup).group(g.ID))
 	} else {
 		s.putGroup(t, g)
 	}
 	s.own(&s.groupOwners, &s.groupCount, newKey().group(g.ID), g.Tenant, diff.Before != nil, diff.After != nil)
-	t.rename(s.Gen, keyGroupName, newKey().group(g.ID), was.Name, now.Name)
+	t.rename(s.gen, keyGroupName, newKey().group(g.ID), was.Name, now.Name)
 	s.indexDeadline(g, was.NextDeadline(), now.NextDeadline())
 	t.Usage.Groups += model.CountTrue(diff.After != nil) - model.CountTrue(diff.Before != nil)
 	t.Usage.Rules += len(now.Rules) - len(was.Rules)
-	s.RuleCount += len(now.Rules) - len(was.Rules)
+	s.ruleCount += len(now.Rules) - len(was.Rules)
 	model.WalkChanges(was.Rules, now.Rules, policy.Rule.Compare, func(r policy.Rule, by int) {
 		if r.Peer != 0 {
-			count(&t.pages, s.Gen, newKey().use(r.Peer, useReferrer).group(g.ID), by)
+			count(&t.pages, s.gen, newKey().use(r.Peer, useReferrer).group(g.ID), by)
 		}
 	})
 }
 
 func (s *Txn) putGroup(t *TenantEntry, g *model.Group) {
 	s.packing = g.AppendPacked(s.packing[:0])
-	t.pages.Set(s.Gen, newKey().kind(keyGroup).group(g.ID), s.packing)
+	t.pages.Set(s.gen, newKey().kind(keyGroup).group(g.ID), s.packing)
 }

@@ -100,7 +100,7 @@ func (s *View) VMsOn(h *HostEntry) []*model.VM {
 
 // StoreVM makes one VM's diff.
 func (s *Txn) StoreVM(diff model.Diff[model.VM]) {
-	for _, store := range VMIndexes {
+	for _, store := range vmIndexes {
 		store(s, diff.Either(), cmp.Or(diff.Before, &NoVM), cmp.Or(diff.After, &NoVM))
 	}
 }
@@ -114,8 +114,8 @@ func (s *Txn) StorePhase(was, now *model.VM) {
 // NoVM stands for a VM that does not exist.
 var NoVM model.VM
 
-// VMIndexes each write a part of the state that no other does, so Load runs them side by side. v is now, or else was.
-var VMIndexes = [...]func(s *Txn, v, was, now *model.VM){
+// vmIndexes each write a part of the state that no other does, so Load runs them side by side. v is now, or else was.
+var vmIndexes = [...]func(s *Txn, v, was, now *model.VM){
 	func(s *Txn, v, was, now *model.VM) {
 		if was.Host != now.Host || was.Footprint() != now.Footprint() || !was.Rescue.Equal(now.Rescue) {
 			s.countOnHost(was, -1)
@@ -139,14 +139,14 @@ var VMIndexes = [...]func(s *Txn, v, was, now *model.VM){
 func (s *Txn) storeInTenant(v, was, now *model.VM) {
 	t := s.EditTenant(v.Tenant)
 	if now == &NoVM {
-		t.pages.Delete(s.Gen, newKey().kind(keyVM).vm(v.ID))
+		t.pages.Delete(s.gen, newKey().kind(keyVM).vm(v.ID))
 	} else {
 		s.putVM(t, v)
 	}
-	t.rename(s.Gen, keyVMName, newKey().vm(v.ID), was.Name, now.Name)
+	t.rename(s.gen, keyVMName, newKey().vm(v.ID), was.Name, now.Name)
 	model.WalkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {
-		count(&t.pages, s.Gen, newKey().use(g, useCount), by)
-		include(&t.pages, s.Gen, newKey().use(g, useMember).vm(v.ID), nil, by > 0)
+		count(&t.pages, s.gen, newKey().use(g, useCount), by)
+		include(&t.pages, s.gen, newKey().use(g, useMember).vm(v.ID), nil, by > 0)
 	})
 	t.Usage.TextBytes += now.TextBytes() - was.TextBytes()
 	t.Usage.DiskMiB += now.AllDisksMiB() - was.AllDisksMiB()
@@ -156,14 +156,14 @@ func (s *Txn) storeInTenant(v, was, now *model.VM) {
 
 func (s *Txn) putVM(t *TenantEntry, v *model.VM) {
 	s.packing = v.AppendPacked(s.packing[:0])
-	t.pages.Set(s.Gen, newKey().kind(keyVM).vm(v.ID), s.packing)
+	t.pages.Set(s.gen, newKey().kind(keyVM).vm(v.ID), s.packing)
 }
 
 // own follows whether an object exists, in an index of owners and in its count.
 func (s *Txn) own(owners *cow.Tree, total *int, object key, t id.Tenant, existed, exists bool) {
 	if existed != exists {
 		*total += model.CountTrue(exists) - model.CountTrue(existed)
-		include(owners, s.Gen, object, newKey().number(uint32(t)), exists)
+		include(owners, s.gen, object, newKey().number(uint32(t)), exists)
 	}
 }
 
@@ -181,10 +181,10 @@ func (s *Txn) readdress(v *model.VM, was, now policy.Addr) {
 		return
 	}
 	if was != 0 && s.HolderID(v.Tenant, was) == v.ID {
-		s.holders.Delete(s.Gen, newKey().number(uint32(was)).number(uint32(v.Tenant)))
+		s.holders.Delete(s.gen, newKey().number(uint32(was)).number(uint32(v.Tenant)))
 	}
 	if now != 0 {
-		s.holders.Set(s.Gen, newKey().number(uint32(now)).number(uint32(v.Tenant)), newKey().vm(v.ID))
+		s.holders.Set(s.gen, newKey().number(uint32(now)).number(uint32(v.Tenant)), newKey().vm(v.ID))
 	}
 }
 
@@ -195,9 +195,9 @@ func (s *Txn) countOnHost(v *model.VM, by int) {
 	}
 	h := s.EditHost(v.Host)
 	s.UpdateHost(h, func() { h.Used, h.VMs = h.Used.Plus(v.Footprint().Times(by)), h.VMs+by })
-	include(&h.residents, s.Gen, newKey().vm(v.ID), newKey().number(uint32(v.Tenant)), by > 0)
+	include(&h.residents, s.gen, newKey().vm(v.ID), newKey().number(uint32(v.Tenant)), by > 0)
 	s.countRescue(v, by)
 	if v.Image != "" {
-		cow.Count(&s.ImageUses, s.Gen, v.Image, by)
+		cow.Count(&s.imageUses, s.gen, v.Image, by)
 	}
 }

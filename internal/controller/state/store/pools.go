@@ -12,45 +12,11 @@ import (
 )
 
 // Pools returns the pools, oldest first.
-func (s *View) Pools() []model.Pool { return slices.Clone(s.Addresses.Pools) }
-
-// Addresses hands out the longest-free address first: those never used, and
-// then freed ones in the order in which the ledger freed them.
-type Addresses struct {
-	Pools  []model.Pool
-	Freed  []policy.Addr      // only appended to, cut from the front or replaced, so snapshots share it
-	Former []model.FormerPool // only appended to
-}
-
-// Free yields the addresses in the order in which take uses them up.
-func (a *Addresses) Free(open func(model.Pool) bool) iter.Seq[policy.Addr] {
-	return func(yield func(policy.Addr) bool) {
-		for _, p := range a.Pools {
-			if p.Issued < p.Size() && open(p) {
-				for i := p.Issued; i < p.Size(); i++ {
-					if !yield(p.Prefix.Addr + policy.Addr(i)) {
-						return
-					}
-				}
-			}
-		}
-		slices.Values(a.Freed)(yield)
-	}
-}
-
-func (a *Addresses) Take(n int, open func(model.Pool) bool) {
-	for i := 0; i < len(a.Pools) && n > 0; i++ {
-		if p := &a.Pools[i]; p.Issued < p.Size() && open(*p) {
-			taken := min(n, p.Size()-p.Issued)
-			p.Issued, n = p.Issued+taken, n-taken
-		}
-	}
-	a.Freed = a.Freed[n:]
-}
+func (s *View) Pools() []model.Pool { return slices.Clone(s.settings.Pools) }
 
 // PoolKnown reports whether every host knows the pool. Until then one could take
 // its addresses for the outside, which rules may allow across tenants.
-func (s *View) PoolKnown(p model.Pool) bool { return s.StoredLedger.Enforced(id.Fleet, p.Added) }
+func (s *View) PoolKnown(p model.Pool) bool { return s.ledger.Enforced(id.Fleet, p.Added) }
 
 // PoolOpen reports whether new VMs get their addresses from the pool.
 func (s *View) PoolOpen(p model.Pool) bool { return !p.Floating && s.PoolKnown(p) }
@@ -67,7 +33,7 @@ func (s *View) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant {
 			owners[a] = t
 		}
 	}
-	for f := range s.Floating.Values() {
+	for f := range s.floating.Values() {
 		if wanted(f.Addr) {
 			owners[f.Addr] = f.Tenant
 		}
@@ -79,30 +45,18 @@ func (s *View) owners(wanted func(policy.Addr) bool) map[policy.Addr]id.Tenant {
 func (s *View) HeldIn(prefix policy.Prefix) (n int, lowest []string) {
 	owners := s.owners(prefix.Contains)
 	for _, a := range slices.Sorted(maps.Keys(owners))[:min(len(owners), model.NamesListed)] {
-		lowest = append(lowest, fmt.Sprintf("%s (tenant %s)", a, s.StoredTenants.Get(owners[a]).Name))
+		lowest = append(lowest, fmt.Sprintf("%s (tenant %s)", a, s.tenants.Get(owners[a]).Name))
 	}
 	return len(owners), lowest
 }
 
 // PoolPrefixes returns the pools' blocks, oldest first.
 func (s *View) PoolPrefixes() (prefixes []policy.Prefix) {
-	for _, p := range s.Addresses.Pools {
+	for _, p := range s.settings.Pools {
 		prefixes = append(prefixes, p.Prefix)
 	}
 	return prefixes
 }
 
-// poolsAt returns the pools that there were at a version, with only their blocks.
-func (a *Addresses) poolsAt(v id.Version) (pools []model.Pool) {
-	for _, p := range a.Former {
-		if p.Added <= v && v < p.Removed {
-			pools = append(pools, model.Pool{Prefix: p.Prefix})
-		}
-	}
-	for _, p := range a.Pools {
-		if p.Added <= v {
-			pools = append(pools, model.Pool{Prefix: p.Prefix})
-		}
-	}
-	return pools
-}
+// FreeAddrs yields the addresses that new VMs are given, in that order.
+func (s *View) FreeAddrs() iter.Seq[policy.Addr] { return s.settings.Free(s.PoolOpen) }

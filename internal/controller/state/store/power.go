@@ -16,7 +16,7 @@ func (s *View) Seen(v *model.VM, sight func(rollout.SessionRef) rollout.Sighting
 	case model.StatusStopped, model.StatusFailed, model.StatusCrashed, model.StatusUnreachable, model.StatusUnknown:
 		return model.Seen{Status: status, Reason: reason}
 	}
-	sighting := sight(rollout.SessionRef{Host: v.Host, Session: s.StoredLedger.Host(v.Host).Latest})
+	sighting := sight(rollout.SessionRef{Host: v.Host, Session: s.ledger.Host(v.Host).Latest})
 	if sighting.Lit() {
 		return model.Seen{Status: status, Reason: reason, Signs: v.Signs}
 	}
@@ -42,9 +42,9 @@ func (s *View) PowerStatus(v *model.VM) (status model.Status, reason string) {
 		return model.StatusStopping, "its placement is not yet enforced on every host"
 	case v.Stopped && v.Obeyed():
 		return model.StatusStopped, ""
-	case v.IsHeldOff() && !v.Stopped && v.Transfer.To != 0 && s.StoredLedger.Live(v.Host):
+	case v.IsHeldOff() && !v.Stopped && v.Transfer.To != 0 && s.ledger.Live(v.Host):
 		return model.StatusMoving, "it is held off while its disk is copied to another host, and will then start there"
-	case v.IsHeldOff() && !v.Stopped && s.StoredLedger.Live(v.Host):
+	case v.IsHeldOff() && !v.Stopped && s.ledger.Live(v.Host):
 		return model.StatusStarting, "its disk is being imported or restored"
 	case s.isBetweenHosts(v):
 		return model.StatusMoving, "its guest has been handed to another host, which has yet to say that it runs there"
@@ -52,11 +52,11 @@ func (s *View) PowerStatus(v *model.VM) (status model.Status, reason string) {
 		return model.StatusFailed, v.Reason
 	case v.Reported == vm.Stopped && !v.Halted():
 		return model.StatusStopped, v.Reason
-	case s.StoredLedger.MayHoldOldLease(s.StoredLedger.Host(v.Host)):
+	case s.ledger.MayHoldOldLease(s.ledger.Host(v.Host)):
 		return model.StatusUnknown, "its host has yet to rejoin since a restore or an upgrade, and may hold a lease from before"
-	case !s.StoredLedger.Live(v.Host) && len(s.StoredLedger.Host(v.Host).Sessions) > 0:
+	case !s.ledger.Live(v.Host) && len(s.ledger.Host(v.Host).Sessions) > 0:
 		return model.StatusUnknown, "its host is fenced, and passes traffic at most until its lease has run out"
-	case !s.StoredLedger.Live(v.Host):
+	case !s.ledger.Live(v.Host):
 		return model.StatusUnreachable, "its host holds no lease"
 	case v.Reported == vm.Paused:
 		return model.StatusPaused, v.Reason
@@ -70,9 +70,9 @@ func (s *View) PowerStatus(v *model.VM) (status model.Status, reason string) {
 		return model.StatusStopping, ""
 	case v.Signs.Has(vm.Isolated):
 		return model.StatusStarting, vm.Isolated.String()
-	case !s.RolledOut(v.Tenant, v.Placed) && !v.Second.Former || !s.RolledOut(v.Tenant, s.StoredLedger.Host(v.Host).RoutedAt):
+	case !s.RolledOut(v.Tenant, v.Placed) && !v.Second.Former || !s.RolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
 		return model.StatusStarting, "its network is not yet enforced on every host"
-	case v.Reported != vm.Running && s.StoredHosts.Get(v.Host).CutOff:
+	case v.Reported != vm.Running && s.hosts.Get(v.Host).CutOff:
 		return model.StatusStarting, "its host is cut off from the controllers"
 	case v.Reported != vm.Running && v.Disk != 0 && s.Disk(v.Disk).AwaitsCensus:
 		return model.StatusStarting, "after a restore, no guest boots until every host has reported its disks or is declared off"

@@ -16,7 +16,7 @@ import (
 
 // HostVMs lists the VMs on a host, by id.
 func (s *View) HostVMs(target id.Host, cursor string, limit int) model.Page[*model.VM] {
-	h := s.StoredHosts.Get(target)
+	h := s.hosts.Get(target)
 	if h == nil {
 		return model.Page[*model.VM]{}
 	}
@@ -24,7 +24,7 @@ func (s *View) HostVMs(target id.Host, cursor string, limit int) model.Page[*mod
 }
 
 // Token returns a token by id, or nil.
-func (s *View) Token(target model.TokenID) *model.Token { return s.StoredTokens.Get(target) }
+func (s *View) Token(target model.TokenID) *model.Token { return s.tokens.Get(target) }
 
 // Tokens lists a tenant's tokens by id or, for id.Fleet, the operator and join tokens.
 func (s *View) Tokens(owner id.Tenant, cursor string, limit int) model.Page[*model.Token] {
@@ -36,11 +36,11 @@ func (s *View) Tokens(owner id.Tenant, cursor string, limit int) model.Page[*mod
 // Counts sizes up the state, at a cost that does not grow with it.
 func (s *View) Counts() model.Counts {
 	c := model.Counts{
-		Tenants: s.StoredTenants.Len(), VMs: s.vmCount, Groups: s.groupCount, Rules: s.RuleCount, Hosts: s.StoredHosts.Len(),
-		AddressesFree: len(s.Addresses.Freed), VMsAtFlowLimit: s.troubles.atFlowLimit,
-		SlowHosts: s.StoredSlowHosts.Len(), VMsCrashed: s.troubles.crashed, VMsFailed: s.troubles.downCount - s.troubles.crashed,
+		Tenants: s.tenants.Len(), VMs: s.vmCount, Groups: s.groupCount, Rules: s.ruleCount, Hosts: s.hosts.Len(),
+		AddressesFree: len(s.settings.Freed), VMsAtFlowLimit: s.troubles.atFlowLimit,
+		SlowHosts: s.slowHosts.Len(), VMsCrashed: s.troubles.crashed, VMsFailed: s.troubles.downCount - s.troubles.crashed,
 	}
-	for _, p := range s.Addresses.Pools {
+	for _, p := range s.settings.Pools {
 		if !p.Floating {
 			c.Addresses += p.Size()
 			c.AddressesFree += p.Size() - p.Issued
@@ -89,8 +89,8 @@ func page[K cmp.Ordered, V, T any](index ordered[K, V], after K, limit int, curs
 	return p
 }
 
-// ByKey lists the records of a map in the order of their keys.
-func ByKey[K cmp.Ordered, V any](m *cow.Map[K, V]) []V {
+// byKey lists the records of a map in the order of their keys.
+func byKey[K cmp.Ordered, V any](m *cow.Map[K, V]) []V {
 	type entry struct {
 		key    K
 		record V

@@ -18,7 +18,7 @@ func (s *View) Natural() Natural { return Natural{s} }
 
 // Tenants lists all tenants.
 func (n Natural) Tenants(cursor string, limit int) model.Page[model.Tenant] {
-	return naturalPage(n.state.TenantNames.All(), cursor, limit, func(t id.Tenant) model.Tenant { return n.state.StoredTenants.Get(t).Tenant })
+	return naturalPage(n.state.tenantNames.All(), cursor, limit, func(t id.Tenant) model.Tenant { return n.state.tenants.Get(t).Tenant })
 }
 
 // Groups lists a tenant's groups.
@@ -46,7 +46,7 @@ func (n Natural) Members(owner id.Tenant, g id.Group, cursor string, limit int) 
 
 // HostVMs lists the VMs on a host.
 func (n Natural) HostVMs(target id.Host, cursor string, limit int) model.Page[*model.VM] {
-	h := n.state.StoredHosts.Get(target)
+	h := n.state.hosts.Get(target)
 	if h == nil {
 		return model.Page[*model.VM]{}
 	}
@@ -62,7 +62,7 @@ func (n Natural) FailedVMs(cursor string, limit int) model.Page[*model.VM] {
 func (n Natural) DiskSnapshots(owner id.Tenant, cursor string, limit int, keep func(*model.DiskSnapshot) bool) model.Page[*model.DiskSnapshot] {
 	names := func(yield func(string, *model.DiskSnapshot) bool) {
 		prefix := owner.String()
-		for key, s := range n.state.Snapshots.Listed.From(prefix) {
+		for key, s := range n.state.snapshots.listed.From(prefix) {
 			if s.Tenant != owner || keep(s) && !yield(key[len(prefix):], s) {
 				return
 			}

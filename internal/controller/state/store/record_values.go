@@ -29,10 +29,10 @@ func ChangedValues(was, now model.Values) (changed []model.Value) {
 // vmValues leaves out what VMFacts has. User data may hold secrets, so only its length is shown.
 func (s *View) vmValues(v *model.VM) model.Values {
 	out := model.Values{"image": v.Image, "zone": v.Zone, "spread_group": v.Spread.Group, "spread_over": v.Spread.Over()}
-	if h := s.StoredHosts.Get(v.Host); h != nil {
+	if h := s.hosts.Get(v.Host); h != nil {
 		out[model.ValueHost] = h.Name
 	}
-	if h := s.StoredHosts.Get(v.Transfer.To); h != nil {
+	if h := s.hosts.Get(v.Transfer.To); h != nil {
 		out[model.ValueTarget] = h.Name
 	}
 	if v.Snapshot != 0 {

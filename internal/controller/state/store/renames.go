@@ -22,7 +22,7 @@ const (
 
 // renames are the latest of one kind in one tenant. They are no part of a snapshot.
 type renames[ID comparable] struct {
-	List      []renamed[ID]
+	list      []renamed[ID]
 	forgotten id.Version // the newest that has left the list
 }
 
@@ -32,31 +32,31 @@ type renamed[ID comparable] struct {
 	was     string
 }
 
-func (r *renames[ID]) Note(v id.Version, object ID, was string) {
-	r.List = append(r.List, renamed[ID]{v, object, fold.Text(was)})
-	if len(r.List) > keptRenames {
-		r.forgotten, r.List = r.List[0].version, r.List[1:]
+func (r *renames[ID]) note(v id.Version, object ID, was string) {
+	r.list = append(r.list, renamed[ID]{v, object, fold.Text(was)})
+	if len(r.list) > keptRenames {
+		r.forgotten, r.list = r.list[0].version, r.list[1:]
 	}
 }
 
 func (s *View) splitCursor(cursor string) (after string, began id.Version) {
 	after, text, _ := strings.Cut(cursor, cursorMark)
 	v, _ := strconv.ParseUint(text, 10, 64)
-	return after, cmp.Or(id.Version(v), s.StoredLedger.Version())
+	return after, cmp.Or(id.Version(v), s.ledger.Version())
 }
 
 // Continues reports whether the renames since a list of a tenant's VMs or groups began are all known.
 func (s *View) Continues(owner id.Tenant, cursor string) bool {
-	t := s.StoredTenants.Get(owner)
+	t := s.tenants.Get(owner)
 	_, began := s.splitCursor(cursor)
-	return t == nil || began >= max(s.Loaded, t.VMRenames.forgotten, t.GroupRenames.forgotten)
+	return t == nil || began >= max(s.loaded, t.vmRenames.forgotten, t.groupRenames.forgotten)
 }
 
 // pageByName is page for objects that can be renamed. item must refuse one that no longer exists.
 func pageByName[ID comparable, T any](s *View, names ordered[string, ID], r *renames[ID], cursor string, limit int, item func(string, ID) (T, bool)) model.Page[T] {
 	after, began := s.splitCursor(cursor)
-	first, _ := slices.BinarySearchFunc(r.List, began+1, func(n renamed[ID], v id.Version) int { return cmp.Compare(n.version, v) })
-	if since := r.List[first:]; len(since) > 0 {
+	first, _ := slices.BinarySearchFunc(r.list, began+1, func(n renamed[ID], v id.Version) int { return cmp.Compare(n.version, v) })
+	if since := r.list[first:]; len(since) > 0 {
 		former, gen := new(cow.Sorted[string, ID]), cow.Next()
 		moved := map[ID]bool{}
 		for _, n := range since {
@@ -80,4 +80,12 @@ func pageByName[ID comparable, T any](s *View, names ordered[string, ID], r *ren
 		names = former
 	}
 	return page(names, after, limit, func(name string) string { return name + cursorMark + strconv.FormatUint(uint64(began), 10) }, item)
+}
+
+// NoteVMRenamed takes a tenant from EditTenant.
+func (t *TenantEntry) NoteVMRenamed(at id.Version, v id.VM, was string) { t.vmRenames.note(at, v, was) }
+
+// NoteGroupRenamed takes a tenant from EditTenant.
+func (t *TenantEntry) NoteGroupRenamed(at id.Version, g id.Group, was string) {
+	t.groupRenames.note(at, g, was)
 }

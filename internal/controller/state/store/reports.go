@@ -14,7 +14,7 @@ func (s *View) IsOvertaken(from id.Host, sent, last model.Sent) bool {
 	if sent.Session == 0 {
 		return false
 	}
-	live := s.StoredLedger.Host(from).Live()
+	live := s.ledger.Host(from).Live()
 	return live == nil || live.ID != sent.Session || last.Session == sent.Session && sent.At < last.At
 }
 
@@ -42,7 +42,7 @@ func (s *View) ReportChanges(r model.VMReport) bool {
 
 // NoteChanges reports whether applying the note would change anything.
 func (s *View) NoteChanges(n *model.HostNote) bool {
-	h := s.StoredHosts.Get(n.Host)
+	h := s.hosts.Get(n.Host)
 	return h != nil && !s.IsOvertaken(h.ID, n.Sent, h.Heard) &&
 		(h.ReaddressedBy(n) || s.listsAnew(h, n) || !slices.Equal(h.Faults, n.KeptFaults()) || h.Release != model.Shorten(n.Release, model.MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.NoteChangesStore(h, n))
 }
@@ -68,7 +68,7 @@ func (s *View) FailedVMs(cursor string, limit int) model.Page[*model.VM] {
 
 // Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
 func (s *View) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
-	h := s.StoredHosts.Get(target)
+	h := s.hosts.Get(target)
 	if h == nil {
 		return nil, 0
 	}

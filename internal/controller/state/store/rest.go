@@ -35,8 +35,8 @@ func (s *View) RestLeft(r model.Release, now model.Time) time.Duration {
 
 // Rested counts no time while the clock is stopped.
 func (s *View) Rested(since, now model.Time) time.Duration {
-	if s.StoredClock.Stopped != 0 {
-		return max(0, s.StoredClock.Reached.Sub(since))
+	if s.settings.Clock.Stopped != 0 {
+		return max(0, s.settings.Clock.Reached.Sub(since))
 	}
 	return now.Sub(since)
 }
@@ -45,15 +45,15 @@ func (s *View) RestingRanges(r model.Release, now model.Time) bool { return s.Re
 
 // Unpooled returns an address's entry in rests.Unpooled, or one that needs no rest.
 func (s *View) Unpooled(a policy.Addr) model.Release {
-	if i, found := slices.BinarySearchFunc(s.Network.Unpooled, a, func(r model.Release, a policy.Addr) int { return cmp.Compare(r.Addr, a) }); found {
-		return s.Network.Unpooled[i]
+	if i, found := slices.BinarySearchFunc(s.settings.Network.Unpooled, a, func(r model.Release, a policy.Addr) int { return cmp.Compare(r.Addr, a) }); found {
+		return s.settings.Network.Unpooled[i]
 	}
 	return model.Release{Addr: a}
 }
 
 // LeftByVMs is when the last pool that gave the address to a VM was removed, or zero.
 func (s *View) LeftByVMs(a policy.Addr) (at model.Time) {
-	for _, r := range s.Network.OfVMs {
+	for _, r := range s.settings.Network.OfVMs {
 		if r.First <= a && a <= r.Last {
 			at = max(at, r.At)
 		}
@@ -63,7 +63,7 @@ func (s *View) LeftByVMs(a policy.Addr) (at model.Time) {
 
 // LastUse takes what a floating pool knows of a free address, and returns the use that keeps it from other tenants for longest.
 func (s *View) LastUse(last model.Release, now model.Time) model.Release {
-	for _, other := range [...]model.Release{s.Unpooled(last.Addr), {Addr: last.Addr, At: max(s.LeftByVMs(last.Addr), s.Network.Restored)}} {
+	for _, other := range [...]model.Release{s.Unpooled(last.Addr), {Addr: last.Addr, At: max(s.LeftByVMs(last.Addr), s.settings.Network.Restored)}} {
 		if s.RestLeft(other, now) > s.RestLeft(last, now) {
 			last = other
 		}
@@ -73,13 +73,13 @@ func (s *View) LastUse(last model.Release, now model.Time) model.Release {
 
 // RestAfterRestore is how much longer all the floating addresses rest that the backup showed as free.
 func (s *View) RestAfterRestore(now model.Time) time.Duration {
-	return s.RestLeft(model.Release{At: s.Network.Restored}, now)
+	return s.RestLeft(model.Release{At: s.settings.Network.Restored}, now)
 }
 
 // RestsFromVMs reports whether a new VM must do without an address. A public pool that the backup lacked may have been a floating one.
 func (s *View) RestsFromVMs(a policy.Addr, now model.Time) bool {
 	return s.RestingRanges(s.Unpooled(a), now) ||
-		s.RestAfterRestore(now) > 0 && s.Addresses.PoolOf(a).Added > cmp.Or(s.Network.PoolsAfter, s.StoredLedger.RestoredAt()) && !new(policy.Outside).Closes(a)
+		s.RestAfterRestore(now) > 0 && s.settings.PoolOf(a).Added > cmp.Or(s.settings.Network.PoolsAfter, s.ledger.RestoredAt()) && !new(policy.Outside).Closes(a)
 }
 
 // Resting counts the free addresses of a floating pool that not every tenant can take.
@@ -90,8 +90,8 @@ func (s *View) Resting(p model.Pool, now model.Time) (n int) {
 	for _, r := range p.Released {
 		n += model.CountTrue(s.RestingRanges(s.LastUse(r, now), now))
 	}
-	ranges := slices.DeleteFunc(slices.Clone(s.Network.OfVMs), func(r model.RestingRange) bool { return !s.RestingRanges(model.Release{At: r.At}, now) })
-	for _, r := range s.Network.Unpooled {
+	ranges := slices.DeleteFunc(slices.Clone(s.settings.Network.OfVMs), func(r model.RestingRange) bool { return !s.RestingRanges(model.Release{At: r.At}, now) })
+	for _, r := range s.settings.Network.Unpooled {
 		if s.RestingRanges(r, now) {
 			ranges = append(ranges, model.RestingRange{First: r.Addr, Last: r.Addr})
 		}
@@ -120,7 +120,7 @@ func (s *View) RestingOf(t id.Tenant, pools []*model.Pool, now model.Time) (n in
 
 // NATOf is zero for a host that has no NAT address, or does not exist.
 func (s *View) NATOf(host id.Host) policy.Addr {
-	if h := s.StoredLedger.Host(host); h != nil {
+	if h := s.ledger.Host(host); h != nil {
 		return h.NAT
 	}
 	return 0
@@ -128,7 +128,7 @@ func (s *View) NATOf(host id.Host) policy.Addr {
 
 // AddressInBackup is the tunnel address of a host that last joined before the latest restore, or else zero.
 func (s *View) AddressInBackup(host id.Host) policy.Addr {
-	if h := s.StoredLedger.Host(host); h != nil && h.Latest != 0 && id.Version(h.Latest) < s.StoredLedger.RestoredAt() {
+	if h := s.ledger.Host(host); h != nil && h.Latest != 0 && id.Version(h.Latest) < s.ledger.RestoredAt() {
 		return h.Tunnel.Addr
 	}
 	return 0

@@ -11,8 +11,8 @@ import (
 // TenantsNaming lists the tenants that have a VM or a group whose name begins with some folded text.
 // It visits every tenant, since an index of all names would cost each create more than it saves the rare search.
 func (s *View) TenantsNaming(prefix, cursor string, limit int) model.Page[model.Tenant] {
-	return page(&s.TenantNames, cursor, limit, fold.Text, func(_ string, key id.Tenant) (model.Tenant, bool) {
-		if t := s.StoredTenants.Get(key); anyBegins(t.VMNames(), prefix) || anyBegins(t.GroupNames(), prefix) {
+	return page(&s.tenantNames, cursor, limit, fold.Text, func(_ string, key id.Tenant) (model.Tenant, bool) {
+		if t := s.tenants.Get(key); anyBegins(t.VMNames(), prefix) || anyBegins(t.GroupNames(), prefix) {
 			return t.Tenant, true
 		}
 		return model.Tenant{}, false

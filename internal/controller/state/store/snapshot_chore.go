@@ -2,19 +2,21 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 type chores struct {
-	All cow.Sorted[string, *model.Chore] // by the folder of the series
+	all cow.Sorted[string, *model.Chore] // by the folder of the series
 
 	// The rest is indexes.
 	resting cow.Set[choreTurn]
-	InHand  cow.Sorted[id.Host, *model.Chore]
+	inHand  cow.Sorted[id.Host, *model.Chore]
 }
 
 type choreTurn struct {
@@ -28,33 +30,33 @@ func (a choreTurn) Before(b choreTurn) bool {
 
 // StoreChore is the only writer of the chores and their indexes.
 func (s *Txn) StoreChore(diff model.Diff[model.Chore]) {
-	c, folder := &s.Snapshots.Chores, diff.Either().Series.Folder()
+	c, folder := &s.snapshots.chores, diff.Either().Series.Folder()
 	if was := diff.Before; was != nil {
-		c.All.Delete(s.Gen, folder)
-		c.resting.Delete(s.Gen, choreTurn{was.Due, folder})
-		c.InHand.Delete(s.Gen, was.Host)
+		c.all.Delete(s.gen, folder)
+		c.resting.Delete(s.gen, choreTurn{was.Due, folder})
+		c.inHand.Delete(s.gen, was.Host)
 	}
 	switch now := diff.After; {
 	case now == nil:
 		return
 	case now.Host == 0:
-		c.resting.Add(s.Gen, choreTurn{now.Due, folder})
+		c.resting.Add(s.gen, choreTurn{now.Due, folder})
 	default:
-		c.InHand.Set(s.Gen, now.Host, now)
+		c.inHand.Set(s.gen, now.Host, now)
 	}
-	c.All.Set(s.Gen, folder, diff.After)
+	c.all.Set(s.gen, folder, diff.After)
 }
 
 // ChoreFor returns the chore of a snapshot's series, if it has one, and a copy to change.
 func (s *View) ChoreFor(of *model.DiskSnapshot) model.Diff[model.Chore] {
 	series := of.Ref().Series
-	was := s.Snapshots.Chores.All.Get(series.Folder())
+	was := s.snapshots.chores.all.Get(series.Folder())
 	return model.Diff[model.Chore]{Before: was, After: new(*cmp.Or(was, &model.Chore{Series: series, VM: of.VM, Epoch: of.Epoch}))}
 }
 
 // EncryptOldSnapshots is for those of releases before 0.6.0. One that is being taken may yet be kept, so its chore does not sweep it.
 func (s *Txn) EncryptOldSnapshots() {
-	for _, old := range s.Snapshots.All.All() {
+	for _, old := range s.snapshots.all.All() {
 		diff := s.ChoreFor(old)
 		diff.After.Plain = max(diff.After.Plain, old.Version)
 		if old.State != model.SnapshotCreating {
@@ -69,19 +71,19 @@ func (s *View) ChoresDue(now model.Time) bool { return len(s.ChoresToBegin(now))
 
 // ChoresToBegin returns copies that have their hosts. It looks only so far past those whose hosts are busy.
 func (s *View) ChoresToBegin(now model.Time) (begun []*model.Chore) {
-	if !s.StoredRepository.Marked {
+	if !s.settings.Repository.Marked {
 		return nil
 	}
-	c, anyHost, taken, looks := &s.Snapshots.Chores, sync.OnceValue(s.AnyHostForSnapshots), map[id.Host]bool{0: true}, 1000
+	c, anyHost, taken, looks := &s.snapshots.chores, sync.OnceValue(s.AnyHostForSnapshots), map[id.Host]bool{0: true}, 1000
 	for turn := range c.resting.All() {
-		if looks--; looks < 0 || turn.due > now || c.InHand.Len()+len(begun) >= model.MaxChoresInHand {
+		if looks--; looks < 0 || turn.due > now || c.inHand.Len()+len(begun) >= model.MaxChoresInHand {
 			break
 		}
-		chore := *c.All.Get(turn.folder)
+		chore := *c.all.Get(turn.folder)
 		if chore.Host = s.sweeperOfVM(chore.VM); chore.Host == 0 {
 			chore.Host = anyHost()
 		}
-		if !taken[chore.Host] && c.InHand.Get(chore.Host) == nil {
+		if !taken[chore.Host] && c.inHand.Get(chore.Host) == nil {
 			taken[chore.Host], begun = true, append(begun, &chore)
 		}
 	}
@@ -90,7 +92,7 @@ func (s *View) ChoresToBegin(now model.Time) (begun []*model.Chore) {
 
 // ChoreReported returns the chore whose present round a report is about, or nil.
 func (s *View) ChoreReported(r model.SnapshotReport) *model.Chore {
-	if c := s.Snapshots.Chores.InHand.Get(r.Host); c != nil && c.Job == r.Status.SnapshotJob {
+	if c := s.snapshots.chores.inHand.Get(r.Host); c != nil && c.Job == r.Status.SnapshotJob {
 		return c
 	}
 	return nil
@@ -98,7 +100,7 @@ func (s *View) ChoreReported(r model.SnapshotReport) *model.Chore {
 
 // PlainSeries counts the series that have yet to be encrypted. If the last attempt at one has failed, it returns that too.
 func (s *View) PlainSeries() (count int, failed *model.Chore) {
-	for _, c := range s.Snapshots.Chores.All.All() {
+	for _, c := range s.snapshots.chores.all.All() {
 		if c.Plain == 0 {
 			continue
 		}
@@ -108,3 +110,28 @@ func (s *View) PlainSeries() (count int, failed *model.Chore) {
 	}
 	return count, failed
 }
+
+// AllChores lists them by the folders of their series.
+func (s *View) AllChores() []*model.Chore { return s.snapshots.chores.all.Values() }
+
+// ChoresOf yields a tenant's, in the same order.
+func (s *View) ChoresOf(t id.Tenant) iter.Seq[*model.Chore] {
+	return func(yield func(*model.Chore) bool) {
+		for _, c := range s.snapshots.chores.all.From(t.String() + "/") {
+			if c.Series.Tenant != t || !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// ChoreOf returns that of a series, or nil.
+func (s *View) ChoreOf(series vm.Series) *model.Chore {
+	return s.snapshots.chores.all.Get(series.Folder())
+}
+
+// ChoreAt returns the one that a host has in hand, or nil.
+func (s *View) ChoreAt(h id.Host) *model.Chore { return s.snapshots.chores.inHand.Get(h) }
+
+// HostsWithChores lists, by id, those that have one in hand.
+func (s *View) HostsWithChores() []id.Host { return s.snapshots.chores.inHand.Keys() }

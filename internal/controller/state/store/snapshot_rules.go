@@ -15,17 +15,17 @@ func (s *View) CheckCapturable(v *model.VM) *model.Error {
 	switch d := s.Disk(v.Disk); {
 	case d == nil:
 		return NoDisk(v)
-	case s.StoredRepository.Version == 0:
+	case s.settings.Repository.Version == 0:
 		return model.Refuse(model.CodeConflict, "", "this cloud has no place for snapshots yet: the operator names one with `palisade snapshot-repository set`")
-	case !s.StoredRepository.Marked:
+	case !s.settings.Repository.Marked:
 		return model.Refuse(model.CodeConflict, "", "no host has reached the snapshot repository yet: `palisade status` tells the operator why")
-	case s.StoredRepository.SeemsLocal():
+	case s.settings.Repository.SeemsLocal():
 		return model.Refuse(model.CodeConflict, "", "the hosts do not share the folder for snapshots: the operator must mount it on all, and name it again")
 	case v.NextDisk != 0:
 		return InTransfer(v)
 	case d.State != vm.DiskReady:
 		return model.Refuse(model.CodeConflict, "vm", "the disk of VM %s has yet to be made, so it holds nothing", v.Name)
-	case !s.StoredHosts.Get(v.Host).TakesSnapshotWork():
+	case !s.hosts.Get(v.Host).TakesSnapshotWork():
 		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is down or lacks its store", v.Name)
 	}
 	return cmp.Or(s.checkNotLeft(v), s.CheckNotCapturing(v))
@@ -35,7 +35,7 @@ func (s *View) CheckCapturable(v *model.VM) *model.Error {
 func (s *View) CheckSnapshotQuotas(t *TenantEntry, v *model.VM, replaced int) *model.Error {
 	const advice = "delete some, or ask the operator for more"
 	switch {
-	case len(s.Snapshots.OfVM(v.ID))-replaced >= model.MaxSnapshotsPerVM:
+	case len(s.snapshots.ofVM(v.ID))-replaced >= model.MaxSnapshotsPerVM:
 		return model.Refuse(model.CodeQuota, "", "VM %s has %d snapshots, which is the limit; delete some", v.Name, model.MaxSnapshotsPerVM)
 	case t.Usage.Snapshots-replaced >= t.Quotas.SnapshotLimit():
 		return model.Refuse(model.CodeQuota, "", "tenant %s has %d snapshots, and the quota is %d; %s", t.Name, t.Usage.Snapshots, t.Quotas.SnapshotLimit(), advice)
@@ -49,11 +49,11 @@ func (s *View) CheckSnapshotQuotas(t *TenantEntry, v *model.VM, replaced int) *m
 // ParentFor returns the VM's newest snapshot that is ready, unless its series must end. A series ends once damage is found in it, since
 // that can hold up its sweeps. It also ends with a restore of the cluster, since a host may still be sweeping it by an order that the log has lost.
 func (s *View) ParentFor(v *model.VM) *model.DiskSnapshot {
-	for _, newest := range slices.Backward(s.Snapshots.OfVM(v.ID)) {
+	for _, newest := range slices.Backward(s.snapshots.ofVM(v.ID)) {
 		if newest.State != model.SnapshotReady {
 			continue
 		}
-		if newest.Epoch != s.StoredLedger.Epoch() || newest.Suspect {
+		if newest.Epoch != s.ledger.Epoch() || newest.Suspect {
 			return nil
 		}
 		return newest
@@ -68,11 +68,11 @@ func (s *View) LiveSnapshots(t id.Tenant) []*model.DiskSnapshot {
 
 // NewlyDamaged returns up to so many of the snapshots in which damage has been found since the operator last named the repository.
 func (s *View) NewlyDamaged(limit int) (found []*model.DiskSnapshot) {
-	for key := range s.Snapshots.damaged.From(snapshotKey{of: uint64(s.StoredRepository.Version)}) {
+	for key := range s.snapshots.damaged.From(snapshotKey{of: uint64(s.settings.Repository.Version)}) {
 		if len(found) == limit {
 			break
 		}
-		found = append(found, s.Snapshots.All.Get(key.snapshot))
+		found = append(found, s.snapshots.all.Get(key.snapshot))
 	}
 	return found
 }
@@ -83,7 +83,7 @@ func (s *View) ExplainSweep(of *model.DiskSnapshot, status vm.SnapshotStatus) (p
 	if writer == 0 {
 		return model.Shorten(status.Failure, model.MaxReasonLength), nil
 	}
-	for _, other := range s.Snapshots.SeriesOf(of) {
+	for _, other := range s.snapshots.seriesOf(of) {
 		if other.Version == writer && s.isKept(other) {
 			return fmt.Sprintf("%s is damaged or gone, so the data that they may share is kept until that one is deleted too", other), other
 		}

@@ -15,7 +15,7 @@ import (
 
 // snapshotWork is a host's part of its Assignment.
 func (s *View) snapshotWork(h *HostEntry) (work vm.SnapshotWork) {
-	r := &s.StoredRepository
+	r := &s.settings.Repository
 	if h.Kind != vm.Guests || !r.Marked && r.Marker != h.ID {
 		return work
 	}
@@ -29,17 +29,17 @@ func (s *View) snapshotWork(h *HostEntry) (work vm.SnapshotWork) {
 			work.Kept[series] = s.Kept(v, series)
 		}
 	}
-	if c := s.Snapshots.Chores.InHand.Get(h.ID); c != nil {
+	if c := s.snapshots.chores.inHand.Get(h.ID); c != nil {
 		work.Orders = append(work.Orders, vm.SnapshotOrder{SnapshotJob: c.Job, Series: c.Series, Writer: c.Writer})
 		keep(c.VM, c.Series.First)
 	}
-	for _, snapshot := range s.Snapshots.At(h.ID) {
+	for _, snapshot := range s.snapshots.at(h.ID) {
 		order := vm.SnapshotOrder{SnapshotJob: snapshot.Job(), Series: snapshot.Ref().Series, Writer: snapshot.Version}
 		switch {
 		case snapshot.State == model.SnapshotCreating:
 			order.Disk, order.Title = snapshot.Disk, s.titleOf(snapshot)
 			if snapshot.Parent != 0 {
-				order.Parent = s.Snapshots.All.Get(snapshot.Parent).Ref().Manifest
+				order.Parent = s.snapshots.all.Get(snapshot.Parent).Ref().Manifest
 			}
 		case s.isParent(snapshot):
 			continue
@@ -53,12 +53,12 @@ func (s *View) snapshotWork(h *HostEntry) (work vm.SnapshotWork) {
 }
 
 func (s *View) titleOf(snapshot *model.DiskSnapshot) string {
-	return fmt.Sprintf("%s/%s of VM %s at %s", s.StoredTenants.Get(snapshot.Tenant).Name, snapshot.Name, snapshot.VMName, s.Calendar().Date(snapshot.Created))
+	return fmt.Sprintf("%s/%s of VM %s at %s", s.tenants.Get(snapshot.Tenant).Name, snapshot.Name, snapshot.VMName, s.Calendar().Date(snapshot.Created))
 }
 
 // isParent reports whether a snapshot that is being taken may share this one's objects. If this one is deleted, its sweep waits.
 func (s *View) isParent(snapshot *model.DiskSnapshot) bool {
-	return s.Snapshots.children.Get(snapshot.ID) > 0
+	return s.snapshots.children.Get(snapshot.ID) > 0
 }
 
 func (s *View) isKept(snapshot *model.DiskSnapshot) bool {
@@ -68,7 +68,7 @@ func (s *View) isKept(snapshot *model.DiskSnapshot) bool {
 // Kept lists the manifests of a VM's series that must stay whole. It is never nil.
 func (s *View) Kept(v id.VM, series id.Snapshot) []vm.Object {
 	kept := []vm.Object{}
-	for _, other := range s.Snapshots.inSeries(v, series) {
+	for _, other := range s.snapshots.inSeries(v, series) {
 		if s.isKept(other) {
 			kept = append(kept, other.Ref().Manifest)
 		}
@@ -86,15 +86,15 @@ func (s *View) SweeperFor(snapshot *model.DiskSnapshot) id.Host {
 
 // sweeperOfVM returns zero if the VM is gone, or its host cannot sweep.
 func (s *View) sweeperOfVM(v id.VM) id.Host {
-	if h := s.StoredHosts.Get(cmp.Or(s.FindVM(v), &NoVM).Host); h != nil && s.Sweeps(h) && !s.OnlyReadsRepository(h.ID) {
+	if h := s.hosts.Get(cmp.Or(s.FindVM(v), &NoVM).Host); h != nil && s.Sweeps(h) && !s.OnlyReadsRepository(h.ID) {
 		return h.ID
 	}
 	return 0
 }
 
 func (s *View) SnapshotsUnderWay() (creating []*model.DiskSnapshot) {
-	for key := range s.Snapshots.byHost.All() {
-		if found := s.Snapshots.All.Get(key.snapshot); found.State == model.SnapshotCreating {
+	for key := range s.snapshots.byHost.All() {
+		if found := s.snapshots.all.Get(key.snapshot); found.State == model.SnapshotCreating {
 			creating = append(creating, found)
 		}
 	}
@@ -104,13 +104,13 @@ func (s *View) SnapshotsUnderWay() (creating []*model.DiskSnapshot) {
 // countReaders follows StoreDisk.
 func (s *Txn) countReaders(diff model.Diff[model.Disk]) {
 	if by := model.CountTrue(diff.After.ReadsSnapshot()) - model.CountTrue(diff.Before.ReadsSnapshot()); by != 0 {
-		cow.Count(&s.SnapshotReaders, s.Gen, diff.Either().Snapshot, by)
+		cow.Count(&s.snapshotReaders, s.gen, diff.Either().Snapshot, by)
 	}
 }
 
 // SnapshotReportChanges reports whether applying the report would change anything.
 func (s *View) SnapshotReportChanges(r model.SnapshotReport) bool {
-	found := s.Snapshots.All.Get(r.Status.ID)
+	found := s.snapshots.all.Get(r.Status.ID)
 	switch {
 	case s.ChoreReported(r) != nil:
 	case found == nil || found.Host != r.Host || r.Status.SnapshotJob != found.Job():

@@ -50,14 +50,14 @@ func (s *SpreadGroups) Edit(gen cow.Generation, v *model.VM, change func(*model.
 
 func (s *Txn) indexSpread(was, now *model.VM) {
 	if !SamePlace(was, now) {
-		s.Spreads.Edit(s.Gen, was, (*model.SpreadGroup).Remove)
-		s.Spreads.Edit(s.Gen, now, (*model.SpreadGroup).Add)
+		s.spreads.Edit(s.gen, was, (*model.SpreadGroup).Remove)
+		s.spreads.Edit(s.gen, now, (*model.SpreadGroup).Add)
 	}
 }
 
 // SpreadGroups lists a tenant's.
 func (s *View) SpreadGroups(owner id.Tenant, cursor string, limit int) model.Page[*model.SpreadGroup] {
-	groups := s.Spreads.Get(owner)
+	groups := s.spreads.Get(owner)
 	return page(&groups, cursor, limit, fold.Text, func(_ string, g *model.SpreadGroup) (*model.SpreadGroup, bool) { return g, true })
 }
 
@@ -75,7 +75,7 @@ func (s *View) BoundsOf(v *model.VM, groups *SpreadGroups) bounds {
 		b.takenZones = map[string]bool{}
 		for h, member := range b.Group.Seats.All() {
 			if member != v.ID {
-				b.takenZones[s.StoredHosts.Get(h).Zone] = true
+				b.takenZones[s.hosts.Get(h).Zone] = true
 			}
 		}
 	}
@@ -107,3 +107,6 @@ func (b *bounds) Objection(h id.Host, zone string) string {
 		return fmt.Sprintf("it would share zone %s with another VM of spread group %s", zone, v.Spread.Group)
 	}
 }
+
+// Spreads returns a copy of all the groups, which its holder may write to in a generation of its own.
+func (s *View) Spreads() SpreadGroups { return s.spreads }

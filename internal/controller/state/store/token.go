@@ -14,20 +14,20 @@ import (
 // none, or it has expired or is suspended. A join token with no uses left still authenticates,
 // so that its holder can repeat an enrolment whose answer was lost.
 func (s *View) Authenticate(hash [32]byte, now model.Time) *model.Token {
-	if t := s.TokenHashes.Get(hash); t != nil && !t.Expired(now) && !t.Suspended && t.AnswersTo(hash, now) {
+	if t := s.tokenHashes.Get(hash); t != nil && !t.Expired(now) && !t.Suspended && t.AnswersTo(hash, now) {
 		return t
 	}
 	return nil
 }
 
 // TokenWithHash returns the token whose secret has the hash, whether or not it works.
-func (s *View) TokenWithHash(hash [32]byte) *model.Token { return s.TokenHashes.Get(hash) }
+func (s *View) TokenWithHash(hash [32]byte) *model.Token { return s.tokenHashes.Get(hash) }
 
 func (s *View) CheckNewSecret(owner id.Tenant, hash [32]byte) *model.Error {
 	switch {
-	case s.TokenHashes.Get(hash) != nil:
+	case s.tokenHashes.Get(hash) != nil:
 		return model.Refuse(model.CodeConflict, "", "a token with that secret exists")
-	case slices.Contains(s.Retired.Get(owner), MarkOf(hash)):
+	case slices.Contains(s.retired.Get(owner), markOf(hash)):
 		return model.Refuse(model.CodeConflict, "", "a revoked token had that secret; make a new one")
 	}
 	return nil
@@ -40,7 +40,7 @@ func (s *View) TokensOwnedBy(t id.Tenant) []*model.Token {
 
 // AuthenticateLink returns the token that made a sign-in link, or nil if the link or the token no longer works.
 func (s *View) AuthenticateLink(link [32]byte, now model.Time) *model.Token {
-	t := s.TokenHashes.Get(link)
+	t := s.tokenHashes.Get(link)
 	if t == nil || t.UnusedLink(link, now) < 0 {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (s *View) AuthenticateLink(link [32]byte, now model.Time) *model.Token {
 // secret again: a child could then take its maker's place unnoticed, and outlive the revocation of that.
 type SecretMark uint64
 
-func MarkOf(hash [32]byte) SecretMark { return SecretMark(binary.BigEndian.Uint64(hash[:])) }
+func markOf(hash [32]byte) SecretMark { return SecretMark(binary.BigEndian.Uint64(hash[:])) }
 
 // descent is an entry of the index of tokens by their makers.
 type descent struct{ maker, made model.TokenID }
@@ -86,7 +86,7 @@ func (s *View) WithDescendants(tokens ...*model.Token) []*model.Token {
 
 // ExpiredTokens lists, in no order, those whose time is up.
 func (s *View) ExpiredTokens(now model.Time) (ended []model.TokenID) {
-	for t := range s.Expiring.Values() {
+	for t := range s.expiring.Values() {
 		if t.Expired(now) {
 			ended = append(ended, t.ID)
 		}
@@ -99,7 +99,7 @@ func (s *View) HasTokenNamed(owner id.Tenant, name string) bool {
 	owned := s.tokensOf.Get(owner)
 	tokens := owned.All()
 	if owner == id.Fleet {
-		tokens = s.StoredTokens.All()
+		tokens = s.tokens.All()
 	}
 	name = fold.Text(name)
 	for _, t := range tokens {
@@ -112,7 +112,7 @@ func (s *View) HasTokenNamed(owner id.Tenant, name string) bool {
 
 // Outdated returns the refusal of an attempt that may be older than the answer to its key, which is forgotten. Otherwise it returns nil.
 func (s *Txn) Outdated(actor *model.Token, key string, sentAfter *id.Version) *model.Error {
-	if sentAfter == nil || s.Receipts.HoldsAllAfter(actor.Tenant, *sentAfter) || s.Answered(actor, key) {
+	if sentAfter == nil || s.receipts.HoldsAllAfter(actor.Tenant, *sentAfter) || s.Answered(actor, key) {
 		return nil
 	}
 	return model.Refuse(model.CodeOutdated, "", "the attempt is dated before the oldest idempotency key that is remembered; "+
@@ -122,4 +122,21 @@ func (s *Txn) Outdated(actor *model.Token, key string, sentAfter *id.Version) *m
 // Answered reports whether an idempotency key has an answer. A frozen copy answers for the present.
 func (s *View) Answered(actor *model.Token, key string) bool {
 	return s.answered.Has(receipt.ScopedKey(actor, key))
+}
+
+// AllTokens lists the tokens by id.
+func (s *View) AllTokens() []*model.Token { return byKey(&s.tokens) }
+
+// TokensToReview lists, by id, those that are suspended or whose maker is unknown.
+func (s *View) TokensToReview() []*model.Token { return s.unreviewed.Values() }
+
+// TokenToReview returns one of those, or nil.
+func (s *View) TokenToReview(target model.TokenID) *model.Token { return s.unreviewed.Get(target) }
+
+// RetiredSecrets counts the secrets that no token of a tenant may have again.
+func (s *View) RetiredSecrets(owner id.Tenant) int { return len(s.retired.Get(owner)) }
+
+// RetireSecret adds a token's secret to those.
+func (s *Txn) RetireSecret(t *model.Token) {
+	s.retired.Set(s.gen, t.Tenant, append(s.retired.Get(t.Tenant), markOf(t.Hash)))
 }

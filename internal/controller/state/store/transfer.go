@@ -16,7 +16,7 @@ const MaxTurns = 2
 
 // HoldsStartBack reports whether only its transfer keeps a VM from being started on a host in maintenance.
 func (s *View) HoldsStartBack(v *model.VM) bool {
-	return v.Transfer.Started && !v.Stopped && s.StoredHosts.Get(v.Host).Maintenance
+	return v.Transfer.Started && !v.Stopped && s.hosts.Get(v.Host).Maintenance
 }
 
 // EndTransfer gives up a draft's VM's transfer, if it has one, and lets its guest run again.
@@ -32,15 +32,15 @@ func (s *View) EndTransfer(v *model.VM) {
 // indexStaged follows StoreDisk.
 func (s *Txn) indexStaged(diff model.Diff[model.Disk]) {
 	if was := diff.Before; was != nil && was.State == vm.DiskStaged {
-		s.Staged.Delete(s.Gen, was.ID)
+		s.staged.Delete(s.gen, was.ID)
 		if s.copies.Get(was.Source.Disk) == was.ID {
-			s.copies.Delete(s.Gen, was.Source.Disk)
+			s.copies.Delete(s.gen, was.Source.Disk)
 		}
 	}
 	if now := diff.After; now != nil && now.State == vm.DiskStaged {
-		s.Staged.Set(s.Gen, now.ID, now)
+		s.staged.Set(s.gen, now.ID, now)
 		if now.Source.Disk != 0 {
-			s.copies.Set(s.Gen, now.Source.Disk, now.ID)
+			s.copies.Set(s.gen, now.Source.Disk, now.ID)
 		}
 	}
 }
@@ -51,18 +51,18 @@ func (s *View) CopyOf(d *model.Disk) *model.Disk { return s.Disk(s.copies.Get(d.
 // Copies lists the staged disks that are filled from a host: all, or those that leave or reach one host.
 func (s *View) Copies(of id.Host, cursor string, limit int) model.Page[*model.Disk] {
 	after, _ := id.ParseDisk(cursor)
-	all := page(&s.Staged, after, limit, id.Disk.String, func(_ id.Disk, d *model.Disk) (*model.Disk, bool) { return d, true })
+	all := page(&s.staged, after, limit, id.Disk.String, func(_ id.Disk, d *model.Disk) (*model.Disk, bool) { return d, true })
 	all.Items = slices.DeleteFunc(all.Items, func(d *model.Disk) bool { return d.Source.Disk == 0 || of != 0 && of != d.Host && of != d.Source.Host })
 	return all
 }
 
 // StagedAt returns the staged disks that a host fills, or is the source of.
 func (s *View) StagedAt(target id.Host) (staged []*model.Disk) {
-	h := s.StoredHosts.Get(target)
-	if h == nil || s.Staged.Len() == 0 {
+	h := s.hosts.Get(target)
+	if h == nil || s.staged.Len() == 0 {
 		return nil
 	}
-	for _, d := range h.Disks.All() {
+	for _, d := range h.disks.All() {
 		if d.State == vm.DiskStaged {
 			staged = append(staged, d)
 		} else if to := s.CopyOf(d); to != nil {
@@ -74,21 +74,21 @@ func (s *View) StagedAt(target id.Host) (staged []*model.Disk) {
 
 // DiskServer says where a host serves its disks, and by which key it is known.
 func (s *View) DiskServer(target id.Host) (addr policy.Endpoint, key vm.HostKey, up bool) {
-	h := s.StoredHosts.Get(target)
-	if h == nil || !h.ReachesStore() || h.Revoked || s.StoredLedger.Host(target).Live() == nil {
+	h := s.hosts.Get(target)
+	if h == nil || !h.ReachesStore() || h.Revoked || s.ledger.Host(target).Live() == nil {
 		return addr, key, false
 	}
-	return s.StoredLedger.Host(target).Live().Witness, h.Key, true
+	return s.ledger.Host(target).Live().Witness, h.Key, true
 }
 
 // addOrders completes the spec of a disk that is copied, or that is filled.
 func (s *View) addOrders(spec *vm.DiskSpec, d *model.Disk) {
-	if to := s.CopyOf(d); to != nil && !s.StoredHosts.Get(to.Host).Revoked {
-		spec.Reader = s.StoredHosts.Get(to.Host).Key
+	if to := s.CopyOf(d); to != nil && !s.hosts.Get(to.Host).Revoked {
+		spec.Reader = s.hosts.Get(to.Host).Key
 	}
 	spec.Departure = s.Departure(d)
 	if d.ReadsSnapshot() {
-		spec.Snapshot = new(s.Snapshots.All.Get(d.Snapshot).Ref())
+		spec.Snapshot = new(s.snapshots.all.Get(d.Snapshot).Ref())
 	}
 	if d.Source == nil || d.Source.Disk == 0 {
 		return
@@ -109,7 +109,7 @@ func (s *View) addOrders(spec *vm.DiskSpec, d *model.Disk) {
 // HasTurn reports whether a move's hosts are both up, and are copying few enough guests. It also waits for a snapshot of its VM.
 func (s *View) HasTurn(v *model.VM) bool {
 	leaving, arriving := s.turnsBefore(v)
-	return s.Capturing(v.ID) == nil && s.StoredHosts.Get(v.Host).ReachesStore() && s.StoredHosts.Get(v.Transfer.To).ReachesStore() && max(len(leaving), len(arriving)) < MaxTurns
+	return s.Capturing(v.ID) == nil && s.hosts.Get(v.Host).ReachesStore() && s.hosts.Get(v.Transfer.To).ReachesStore() && max(len(leaving), len(arriving)) < MaxTurns
 }
 
 // turnsBefore returns the moves that have the turns of a move's source, and those that have its target's.
@@ -157,8 +157,8 @@ func (s *Txn) countTransfer(was, now *model.VM) {
 
 // IsDown reports whether a host is of no use for its disks. One that is only fenced joins again within a lease, or else loses it.
 func (s *View) IsDown(target id.Host) bool {
-	h := s.StoredHosts.Get(target)
-	return h != nil && (h.Store.Lost || !h.Live && len(s.StoredLedger.Host(target).Sessions) == 0)
+	h := s.hosts.Get(target)
+	return h != nil && (h.Store.Lost || !h.Live && len(s.ledger.Host(target).Sessions) == 0)
 }
 
 // TransferTrouble says what a VM's transfer waits for, if that may never come. It names no host, since a tenant may be waiting.
@@ -199,7 +199,7 @@ func (s *View) TakesDiskAlong(v *model.VM) bool {
 
 // IsBoundForLiveHost reports whether a VM has a move that is worth resuming. One whose target is down is better begun again for another.
 func (s *View) IsBoundForLiveHost(v *model.VM) bool {
-	return v.Transfer.To != 0 && s.StoredHosts.Get(v.Transfer.To).ReachesStore()
+	return v.Transfer.To != 0 && s.hosts.Get(v.Transfer.To).ReachesStore()
 }
 
 // WouldShutDown reports whether a live move, by resuming the one under way, would end a guest that runs.
@@ -213,7 +213,7 @@ func (s *View) CheckCopyable(v *model.VM, name string, live bool) *model.Error {
 	switch d := s.Disk(v.Disk); {
 	case v.NextDisk != 0 && v.NextDisk != UnnamedDisk && v.Transfer.To == 0:
 		return InTransfer(v)
-	case !s.StoredHosts.Get(v.Host).ReachesStore():
+	case !s.hosts.Get(v.Host).ReachesStore():
 		return model.Refuse(model.CodeWouldLoseDisks, "", "the host of VM %s is down or lacks its store, so the disk cannot be copied until it is back; %s", name, discard)
 	case v.MayHaveLeft():
 		return model.Refuse(model.CodeConflict, "", "VM %s is being handed to another host; wait for that, or call it off by moving the VM to the host that it is on", name)
@@ -240,7 +240,7 @@ func (s *View) HasStayed(v *model.VM) bool {
 
 // isBetweenHosts reports whether the source has given the guest up, and the target has not spoken for it.
 func (s *View) isBetweenHosts(v *model.VM) bool {
-	return v.MayHaveLeft() && s.HasLeft(v) || v.Second.Former && v.Reported == 0 && v.Heard == model.Sent{} && !v.Stopped && s.StoredLedger.Live(v.Host)
+	return v.MayHaveLeft() && s.HasLeft(v) || v.Second.Former && v.Reported == 0 && v.Heard == model.Sent{} && !v.Stopped && s.ledger.Live(v.Host)
 }
 
 func (s *View) Departure(d *model.Disk) vm.Departure {
@@ -261,10 +261,24 @@ func (s *View) Departure(d *model.Disk) vm.Departure {
 }
 
 func (s *Txn) indexSecond(v, was, now *model.VM) {
-	switch key := (TenantVM{v.Tenant, v.ID}); {
+	switch key := (tenantVM{v.Tenant, v.ID}); {
 	case now.Second.Since != 0:
-		s.Seconded.Add(s.Gen, key)
+		s.seconded.Add(s.gen, key)
 	case was.Second.Since != 0:
-		s.Seconded.Delete(s.Gen, key)
+		s.seconded.Delete(s.gen, key)
 	}
+}
+
+// AppendSeconded appends a tenant's VMs that have a second host.
+func (s *View) AppendSeconded(vms []id.VM, t id.Tenant) []id.VM {
+	if s.seconded.Len() == 0 {
+		return vms
+	}
+	for key := range s.seconded.From(tenantVM{Tenant: t}) {
+		if key.Tenant != t {
+			break
+		}
+		vms = append(vms, key.VM)
+	}
+	return vms
 }

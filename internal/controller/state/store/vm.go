@@ -28,12 +28,12 @@ func (s *View) VMAt(owner id.Tenant, addr policy.Addr) *model.VM {
 
 // VMs lists a tenant's VMs, or those of them that keep accepts if it is not nil.
 func (s *View) VMs(owner id.Tenant, cursor string, limit int, keep func(*model.VM) bool) model.Page[*model.VM] {
-	t := s.StoredTenants.Get(owner)
+	t := s.tenants.Get(owner)
 	if t == nil {
 		return model.Page[*model.VM]{}
 	}
 	var refused *model.VM // whose memory serves for the next
-	return pageByName(s, t.VMNames(), &t.VMRenames, cursor, limit, func(_ string, key id.VM) (*model.VM, bool) {
+	return pageByName(s, t.VMNames(), &t.vmRenames, cursor, limit, func(_ string, key id.VM) (*model.VM, bool) {
 		v := unpackVM(t.PackedVM(key), refused)
 		if v == nil || keep != nil && !keep(v) {
 			refused = v
@@ -68,8 +68,8 @@ func (s *View) CheckConsole(t *model.Token, tenant id.Tenant, target id.VM) *mod
 
 // LostConsoles returns the commands that end the sessions of a controller's other runs. It looks at every VM.
 func (s *View) LostConsoles(controller string, run uint64) (ends []*model.CloseConsole) {
-	for t := range s.StoredTenants.Values() {
-		for packed := range t.PackedVMs() {
+	for t := range s.tenants.Values() {
+		for packed := range t.packed(keyVM) {
 			if c := model.PackedVM(packed).Console(); c != nil && c.Relay.Controller == controller && c.Relay.Run != run {
 				v := unpackVM(packed, nil)
 				ends = append(ends, &model.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: c.Opened, Why: "it ended when its controller stopped, which has now started again"})
@@ -94,7 +94,7 @@ func (s *Txn) countRescue(v *model.VM, by int) {
 	if v.Rescue != nil {
 		h := s.EditHost(v.Host)
 		s.UpdateHost(h, func() { s.reserve(h, v.Rescue.Disk(), by) })
-		cow.Count(&s.ImageUses, s.Gen, v.Rescue.Image, by)
+		cow.Count(&s.imageUses, s.gen, v.Rescue.Image, by)
 	}
 }
 

@@ -24,13 +24,13 @@ func (h *HostEntry) HasRoomFor(sizeMiB int, base model.BaseFile) bool {
 
 // LargestImport is the size of the largest disk that a VM could be given now. byQuota says whether its tenant's quota sets that, or its host's room.
 func (s *View) LargestImport(v *model.VM) (sizeMiB int, byQuota bool) {
-	h, quota := s.StoredHosts.Get(v.Host), s.diskQuotaFor(v)
+	h, quota := s.hosts.Get(v.Host), s.diskQuotaFor(v)
 	sizeMiB = sort.Search(quota, func(n int) bool { return !h.HasRoomFor(n+1, model.BaseFile{}) })
 	return sizeMiB, sizeMiB == quota
 }
 
 func (s *View) diskQuotaFor(v *model.VM) (sizeMiB int) {
-	t := s.StoredTenants.Get(v.Tenant)
+	t := s.tenants.Get(v.Tenant)
 	return min(MaxDiskMiB, v.DiskMiB+max(0, t.Quotas.DiskLimit()-t.Usage.DiskMiB))
 }
 
@@ -48,7 +48,7 @@ func (s *View) KeptDisk(target id.Disk) (*model.Disk, *model.Error) {
 		return nil, NoSuchDisk(target)
 	case d.State != vm.DiskKept:
 		return nil, model.Refuse(model.CodeConflict, "disk", "disk %s is not a kept one: it belongs to VM %s, or is being deleted", d.ID, d.VMName)
-	case !s.StoredHosts.Get(d.Host).ReachesStore():
+	case !s.hosts.Get(d.Host).ReachesStore():
 		return nil, model.Refuse(model.CodeConflict, "disk", "the host of disk %s is down or lacks its store", d.ID)
 	default:
 		return d, nil
@@ -73,7 +73,7 @@ func (s *View) Exportable(v *model.VM) (*model.Disk, *model.Error) {
 
 // HasOrigin reports whether a new disk can be made for a VM that has one.
 func (s *View) HasOrigin(v *model.VM) bool {
-	origin := s.Snapshots.All.Get(v.Snapshot)
+	origin := s.snapshots.all.Get(v.Snapshot)
 	return v.Snapshot == 0 || origin != nil && origin.State == model.SnapshotReady
 }
 
@@ -96,7 +96,7 @@ func (s *View) GrowthTrouble(v *model.VM) string {
 	}
 	d := s.Disk(v.Disk)
 	cause := cmp.Or(d.Fault, d.GrowthFault)
-	if s.StoredHosts.Get(v.Host).Store.Lost {
+	if s.hosts.Get(v.Host).Store.Lost {
 		cause = "its host lacks its store"
 	}
 	if cause == "" {

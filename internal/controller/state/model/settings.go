@@ -1,0 +1,23 @@
+package model
+
+import (
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Settings are what the cluster has only one of. They are saved, loaded and fingerprinted as one record, and a frozen copy has its own.
+// So replace a list here or append to it, and never change one in place. Pools is the exception: each frozen copy clones it.
+type Settings struct {
+	Issued Counters `cbor:"2,keyasint"`
+	Addresses
+	Network            Network         `cbor:"370,keyasint,omitzero"`
+	Clock              Clock           `cbor:"1080,keyasint,omitzero"`
+	Controllers        []*Controller   `cbor:"6,keyasint,omitempty"` // by Node
+	ControllersChanged id.Version      `cbor:"7,keyasint,omitempty"`
+	APICertificate     *APICertificate `cbor:"1180,keyasint,omitzero"`
+	Repository         Repository      `cbor:"420,keyasint,omitzero"`
+	DefaultLimits      vm.Limits       `cbor:"520,keyasint,omitzero"` // those that the operator has set
+	RemovedImages      [][32]byte      `cbor:"75,keyasint,omitempty"` // the latest
+	// ForgottenFailure is the newest failed operation, of any tenant, that is no longer kept.
+	ForgottenFailure id.Version `cbor:"61,keyasint,omitempty"`
+}
