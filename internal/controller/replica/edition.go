@@ -60,7 +60,7 @@ type news struct {
 	fresh  bool
 	events rollout.Events
 	logs   []*tenantLog
-	// copies has the hosts whose profiles have changed, or that were removed.
+	// copies has the hosts whose profiles or assignments have changed, or that were removed.
 	copies   []*hostCopy
 	barriers []barrier
 	// reporters are the hosts whose reports were logged.
@@ -85,8 +85,11 @@ type hostCopy struct {
 	*rollout.Host
 	enrolment
 	// profileAt is no earlier than the last change of what is in this host's profile alone.
-	profileAt              id.Version
-	vmsAt, unboundAt       id.Version
+	profileAt id.Version
+	// copiedAt is the version of the edition that made this copy.
+	copiedAt               id.Version
+	vms                    amendments
+	unboundAt              id.Version
 	detachedAt, floatingAt id.Version
 	feeds                  []*tenantFeed // one for each of Tenants
 }

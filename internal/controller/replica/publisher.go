@@ -64,6 +64,7 @@ type deeds struct {
 	events rollout.Events
 	// These hosts' VMs have changed, or their reports have been logged.
 	reassigned, reporting []id.Host
+	amended               []amended
 	// directoryBacklog says that the directory has grown so much that every host should catch up.
 	directoryBacklog bool
 }
@@ -82,6 +83,9 @@ func deedsFor(commands []*state.Command) deeds {
 func (d *deeds) add(c *state.Command, result *state.Result, events *rollout.Events) {
 	d.events.Add(events)
 	d.reassigned = append(d.reassigned, result.Reassigned...)
+	for _, part := range result.Amended {
+		d.amended = append(d.amended, amended{Amended: part, version: result.Version})
+	}
 	for i := range c.Reports {
 		d.reporting = append(d.reporting, c.Reports[i].Host)
 	}
@@ -122,8 +126,13 @@ func (p *publisher) continueWith(now time.Time, frozen *state.State, did *deeds)
 	for _, slot := range events.TenantsChanged {
 		p.touch(ledger.HostAt(slot))
 	}
+	for _, change := range did.amended {
+		if h := p.copy(ledger.Host(change.Host)); h != nil && change.version >= h.vms.latest() {
+			h.vms.add(now, change)
+		}
+	}
 	for _, host := range did.reassigned {
-		p.touch(ledger.Host(host))
+		p.copy(ledger.Host(host))
 		p.prompt(host)
 	}
 	p.feed.trim(now, e.version, p.cfg.Retain)
@@ -228,20 +237,35 @@ func rackHash(h *rollout.Host) uint64 {
 	return hash.Sum64()
 }
 
-// touch returns the draft's own copy of a host, or nil for nil. The host is sent its profile until it acknowledges the draft's version.
+// touch is copy for a host whose profile has changed. The host is sent that until it acknowledges the draft's version.
 func (p *publisher) touch(h *rollout.Host) *hostCopy {
+	c := p.copy(h)
+	if c != nil {
+		c.profileAt = p.draft.version
+	}
+	return c
+}
+
+// copy returns the draft's own copy of a host, or nil for nil.
+func (p *publisher) copy(h *rollout.Host) *hostCopy {
 	if h == nil {
 		return nil
 	}
 	e := p.draft
 	old := e.hosts.Get(h.ID)
-	if old != nil && old.profileAt == e.version {
+	if old != nil && old.copiedAt == e.version {
 		return old
 	}
 	record, _ := e.state.Host(h.ID)
-	c := &hostCopy{Host: h, profileAt: e.version, vmsAt: record.Reassigned, unboundAt: record.UnboundAt, detachedAt: record.DetachedAt, floatingAt: record.FloatingAt, feeds: p.feedsOf(h, old)}
+	c := &hostCopy{
+		Host: h, copiedAt: e.version, profileAt: e.version, vms: amendments{base: record.Reassigned},
+		unboundAt: record.UnboundAt, detachedAt: record.DetachedAt, floatingAt: record.FloatingAt, feeds: p.feedsOf(h, old),
+	}
 	if old != nil {
-		c.enrolment = old.enrolment
+		c.enrolment, c.vms = old.enrolment, old.vms
+	}
+	if old != nil && old.unboundAt == c.unboundAt && old.detachedAt == c.detachedAt && old.floatingAt == c.floatingAt {
+		c.profileAt = old.profileAt
 	}
 	e.hosts.Set(p.gen, h.ID, c)
 	e.copies = append(e.copies, c)

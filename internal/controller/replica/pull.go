@@ -111,10 +111,10 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 		out.Directory, out.DirectorySince = r.directory.asOf(e)
 	}
 	switch u := &out.Update; {
-	case out.Reset || p.VMs && p.VMsAt == 0:
-		u.VMsAt, u.Amendment = h.vmsAt, e.wholeAssignment(h, 0)
-	case p.VMs && p.VMsAt < h.vmsAt:
-		u.VMsAt, u.Amendment = h.vmsAt, e.wholeAssignment(h, p.VMsAt)
+	case out.Reset:
+		e.addAllVMs(u, h, 0)
+	case p.VMs && (p.VMsAt == 0 || p.VMsAt < h.vms.latest()):
+		e.addAllVMs(u, h, p.VMsAt)
 	default:
 		e.addVMs(u, h, r.smallPull())
 	}

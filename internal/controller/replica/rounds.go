@@ -109,7 +109,10 @@ type link struct {
 }
 
 func (k *link) setHost(h *hostCopy) {
-	k.host, k.id, k.profileAt, k.vmsAt, k.tenants = h, h.ID, h.profileAt, h.vmsAt, nil
+	if k.host == nil || k.id != h.ID || k.profileAt != h.profileAt {
+		k.tenants = nil
+	}
+	k.host, k.id, k.profileAt, k.vmsAt = h, h.ID, h.profileAt, h.vms.latest()
 }
 
 // indexes lists those of the logs of the host's tenants.

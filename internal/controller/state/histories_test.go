@@ -241,6 +241,11 @@ func applyWithTwin(t *testing.T, s *Live, command []byte, thorough bool) *model.
 	equal(t, "the fingerprint that controllers compare", twin.Freeze().Fingerprint(), s.Fingerprint())
 	for _, h := range s.HostsByName() {
 		same("the difference in a host's orders", s.Assignment(h), twin.Assignment(h))
+		if parts := slices.DeleteFunc(slices.Clone(result.Amended), func(part model.Amended) bool { return part.Host != h }); before.Ledger().Epoch() == s.Ledger().Epoch() {
+			told := before.Assignment(h)
+			told.Amend(new(s.Amendment(h, parts)))
+			same("what a host lacks after its amendment", told, s.Assignment(h))
+		}
 	}
 	if thorough {
 		live := contentsOf(s)

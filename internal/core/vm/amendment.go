@@ -15,16 +15,16 @@ type Amendment struct {
 	VMs []id.VM `cbor:"1,keyasint,omitempty"`
 	// Whole says that the amendment speaks of all VMs, and names none.
 	Whole bool `cbor:"2,keyasint,omitempty"`
-	// Beyond says that something has changed which is no one VM's.
+	// Beyond says that something has changed which is no one VM's. Disks then has all of them.
 	Beyond bool `cbor:"3,keyasint,omitempty"`
 	// After is the oldest version of the assignment that it can amend. A VM that was placed by then comes without its keys and user data.
 	After id.Version `cbor:"4,keyasint,omitempty"`
 }
 
-// Covers reports whether the amendment replaces what an assignment has of a VM.
-func (m *Amendment) Covers(v id.VM) bool {
+// CoversDisksOf reports whether the amendment replaces those that an assignment has of a VM.
+func (m *Amendment) CoversDisksOf(v id.VM) bool {
 	_, named := slices.BinarySearch(m.VMs, v)
-	return named || m.Whole
+	return named || m.Whole || m.Beyond
 }
 
 // LeaveOutText makes the amendment one for a host that has its assignment of a version. Keys and user data can come to megabytes, and never change.
@@ -72,7 +72,7 @@ func (a *Assignment) Amend(m *Amendment) {
 	if len(specs) < cap(specs)/4 {
 		specs = slices.Clone(specs)
 	}
-	disks = append(slices.DeleteFunc(disks, func(d DiskSpec) bool { return m.Covers(d.VM) }), m.Disks...)
+	disks = append(slices.DeleteFunc(disks, func(d DiskSpec) bool { return m.CoversDisksOf(d.VM) }), m.Disks...)
 	slices.SortFunc(disks, func(a, b DiskSpec) int { return cmp.Compare(a.ID, b.ID) })
 	*a = m.Assignment
 	a.Specs, a.Disks = specs, disks

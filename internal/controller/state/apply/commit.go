@@ -49,7 +49,7 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 		}
 		for _, v := range [...]*model.VM{was, now} {
 			if v != nil {
-				w.reassign(w.EditHost(v.Host))
+				w.reassignVM(w.EditHost(v.Host), v.ID)
 			}
 		}
 	}

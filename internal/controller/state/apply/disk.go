@@ -16,7 +16,7 @@ func (w *write) putDisk(d *model.Disk) {
 		w.StoreDisk(model.Diff[model.Disk]{Before: was, After: d})
 		w.followTransfersOfDisk(was, d)
 		w.followNotesOfDisk(was, d)
-		w.reassign(w.EditHost(d.Host))
+		w.reassignVM(w.EditHost(d.Host), d.VM)
 	}
 }
 
@@ -26,7 +26,7 @@ func (w *write) dropDisk(d *model.Disk) {
 	w.StoreDisk(model.Diff[model.Disk]{Before: d})
 	w.followTransfersOfDisk(d, nil)
 	w.followNotesOfDisk(d, nil)
-	w.reassign(w.EditHost(d.Host))
+	w.reassignVM(w.EditHost(d.Host), d.VM)
 }
 
 // retireDisk has a disk deleted that its VM no longer names. One that is discarded is kept instead if its host cannot delete it now.

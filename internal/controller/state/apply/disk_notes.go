@@ -45,7 +45,7 @@ func (w *write) followNotesOfDisk(was, now *model.Disk) {
 	}
 	for _, target := range hosts {
 		if h := w.EditHost(target); h != nil {
-			w.reassign(h)
+			w.reassignVM(h, d.VM)
 		}
 	}
 	if current := w.CurrentDisk(d.Tenant, d.VM); current != nil && (current.Unnoted || current.Doubted) || d.InUse() && d.Unnoted {

@@ -116,6 +116,7 @@ func (w *write) measureImage(image *model.Image, diskMiB, fileMiB uint32) *model
 	measured := *image
 	measured.DiskMiB, measured.FileMiB = int(diskMiB), int(fileMiB)
 	w.StoreImage(&measured)
+	w.reassignGuestHosts(w.reassign) // their new disks need wait for no download to learn its size
 	return &measured
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -61,7 +62,7 @@ func (w *write) removeImage(name string) *model.Error {
 func (w *write) changeImageURL(image model.Image, url string) {
 	image.URL = url
 	w.StoreImage(&image)
-	w.reassignGuestHosts()
+	w.reassignGuestHosts(w.reassignAll)
 	w.record(id.Fleet, "give image "+image.Name+" a new URL")
 }
 
@@ -76,14 +77,14 @@ func (w *write) noteImageUse(sum [32]byte) {
 	}
 	if !slices.Equal(removed, w.Settings().RemovedImages) {
 		w.Settings().RemovedImages = removed
-		w.reassignGuestHosts()
+		w.reassignGuestHosts(w.reassign)
 	}
 }
 
-func (w *write) reassignGuestHosts() {
+func (w *write) reassignGuestHosts(reassign func(*store.HostEntry)) {
 	for _, h := range w.HostsByName() {
 		if w.HostEntry(h).Kind == vm.Guests {
-			w.reassign(w.EditHost(h))
+			reassign(w.EditHost(h))
 		}
 	}
 }

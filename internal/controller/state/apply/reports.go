@@ -45,8 +45,17 @@ func (w *write) report(reports []model.VMReport) {
 	w.stopCrashed(crashed)
 }
 
-// reassign tells a host that its Assignments have changed.
-func (w *write) reassign(h *store.HostEntry) {
+// reassign tells a host that its assignment has changed, but none of the specs.
+func (w *write) reassign(h *store.HostEntry) { w.amend(h, model.Amended{Host: h.ID}) }
+
+// reassignVM tells a host that the spec or the disks of one VM have changed, or what the state shows of them.
+func (w *write) reassignVM(h *store.HostEntry, v id.VM) { w.amend(h, model.Amended{Host: h.ID, VM: v}) }
+
+// reassignAll tells a host that any of its specs may have changed.
+func (w *write) reassignAll(h *store.HostEntry) { w.amend(h, model.Amended{Host: h.ID, Whole: true}) }
+
+func (w *write) amend(h *store.HostEntry, part model.Amended) {
+	w.result.Amended = append(w.result.Amended, part)
 	h.Reassigned = w.version
 	w.result.Reassigned = append(w.result.Reassigned, h.ID)
 }

@@ -73,7 +73,7 @@ func (w *write) setRepository(c *SetRepository) *model.Error {
 			w.failSnapshot(s, "the operator has changed the snapshot repository")
 		}
 	}
-	w.reassignGuestHosts()
+	w.reassignGuestHosts(w.reassign)
 	return nil
 }
 
@@ -99,7 +99,7 @@ func (w *write) followMarker(h *store.HostEntry) {
 		w.chooseMarker(w.AnyHostForSnapshots())
 	case found == vm.RepositoryStatus{Version: r.Version}:
 		r.Marked = true
-		w.reassignGuestHosts()
+		w.reassignGuestHosts(w.reassign)
 	}
 }
 

@@ -46,7 +46,7 @@ func (w *write) setDefaultLimits(p *change.LimitsPatch) *model.Error {
 	w.record(id.Fleet, "set the default limits of VMs")
 	if w.DefaultLimits() != was {
 		for _, h := range w.AllHosts() {
-			w.reassign(w.EditHost(h.ID))
+			w.reassignAll(w.EditHost(h.ID))
 		}
 	}
 	return nil

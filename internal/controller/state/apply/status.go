@@ -188,6 +188,6 @@ func (w *write) claimRescue(v *model.VM, made vm.RescueDisk) {
 		now.Rescue = &granted
 	}
 	w.StoreVM(model.Diff[model.VM]{Before: v, After: &now})
-	w.reassign(w.EditHost(v.Host))
+	w.reassignVM(w.EditHost(v.Host), v.ID)
 	w.touch(v.Tenant)
 }

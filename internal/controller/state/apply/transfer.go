@@ -18,7 +18,7 @@ func (w *write) followTransfersOfDisk(was, now *model.Disk) {
 			continue
 		}
 		if to := w.CopyOf(d); to != nil {
-			w.reassign(w.EditHost(to.Host))
+			w.reassignVM(w.EditHost(to.Host), to.VM)
 			w.toAdvance = append(w.toAdvance, to.Host)
 		}
 		if d.Handover != 0 {
@@ -29,7 +29,7 @@ func (w *write) followTransfersOfDisk(was, now *model.Disk) {
 		}
 		w.toAdvance = append(w.toAdvance, d.Host, d.Source.Host)
 		if source := w.EditHost(d.Source.Host); source != nil {
-			w.reassign(source)
+			w.reassignVM(source, d.VM)
 		}
 	}
 }
@@ -40,7 +40,7 @@ func (w *write) followTransfersOfHost(target id.Host) {
 		w.wakeSeconded(t)
 	}
 	for _, d := range w.StagedAt(target) {
-		w.reassign(w.EditHost(d.Host))
+		w.reassignVM(w.EditHost(d.Host), d.VM)
 		w.followTransfersOfDisk(nil, d)
 		w.touch(d.Tenant)
 	}
@@ -119,7 +119,7 @@ func (w *write) stepTransfer(v *model.VM, what string, step func(*model.VM)) {
 	w.followDebt(v, &next)
 	w.followDisk(w.newDraft(), v, &next)
 	w.StoreVM(model.Diff[model.VM]{Before: v, After: &next})
-	w.reassign(w.EditHost(v.Host))
+	w.reassignVM(w.EditHost(v.Host), v.ID)
 	w.touch(v.Tenant)
 	w.toAdvance = append(w.toAdvance, v.Host)
 	w.wake(v)

@@ -20,9 +20,18 @@ type Result struct {
 
 	Touched    []id.Tenant `fingerprint:"-"` // whose waiters to wake; id.Fleet for hosts, pools and the like
 	Reassigned []id.Host   // whose Assignments or UnboundAt changed
-	Records    []Record    // for the history
-	Outcome    rollout.Outcome
-	Upgraded   bool // it raised the revision of a running cluster
+	// Amended says what changed of those hosts' assignments. It may repeat itself.
+	Amended  []Amended `fingerprint:"-"`
+	Records  []Record  // for the history
+	Outcome  rollout.Outcome
+	Upgraded bool // it raised the revision of a running cluster
+}
+
+// Amended names a part of a host's assignment: the spec and the disks of a VM, all of the assignment, or with neither all but the specs.
+type Amended struct {
+	VM    id.VM
+	Host  id.Host
+	Whole bool
 }
 
 // Made names what a command made, in the order of its edits.

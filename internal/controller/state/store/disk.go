@@ -84,31 +84,6 @@ func NoSuchDisk(target id.Disk) *model.Error {
 	return model.Refuse(model.CodeNotFound, "disk", "there is no disk %s", target)
 }
 
-// Assignment returns all that a host is told of its VMs, its disks and its store.
-func (s *View) Assignment(target id.Host) (a vm.Assignment) {
-	h := s.hosts.Get(target)
-	if h == nil {
-		return a
-	}
-	a.Specs, _ = s.Assignments(target)
-	a.Drained = s.Drained(target)
-	if h.Kind == vm.Guests {
-		a.RemovedImages = s.settings.RemovedImages
-	}
-	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit, Census: h.Store.Census, CensusAfter: h.Store.CensusAfter}
-	a.Snapshots, a.Notes = s.snapshotWork(h), s.notesFor(h)
-	for _, d := range h.disks.All() {
-		a.Disks = append(a.Disks, vm.DiskSpec{
-			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
-			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.ImageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
-			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Accepted: d.Accepted && d.InUse(),
-			Superseded: d.Superseded, EndsGuest: s.endsGuest(d), Unnoted: d.Unnoted, Spared: s.isSpared(d),
-		})
-		s.addOrders(&a.Disks[len(a.Disks)-1], d)
-	}
-	return a
-}
-
 // ImageOf is for a disk that is InUse.
 func (s *View) ImageOf(d *model.Disk) *model.Image { return s.OriginOf(s.FindVM(d.VM)) }
 

@@ -66,28 +66,6 @@ func (s *View) FailedVMs(cursor string, limit int) model.Page[*model.VM] {
 	return pageOfVMs(VMSet{pages: s.troubles.down}, s.FindVM, cursor, limit)
 }
 
-// Assignments returns the VMs that a host should have, by id, and the version at which they last changed.
-func (s *View) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Version) {
-	h := s.hosts.Get(target)
-	if h == nil {
-		return nil, 0
-	}
-	specs = slices.Grow(specs, h.VMs)
-	for _, v := range s.VMsOn(h) {
-		spec := vm.Spec{
-			ID: v.ID, Tenant: v.Tenant, Placed: v.Placed, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
-			Stopped: v.Stopped || v.Halted(), Boot: v.Boot, Force: v.Force || v.Halted() && v.Transfer.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
-			Serial: v.Instance().Serial, Restored: v.Restored, Disk: v.Disk, DiskMiB: uint32(v.DiskMiB), Rescue: s.rescueForHost(v.Rescue), Limits: s.LimitsOf(v),
-			MakesDisk: v.MakesDisk && !v.Halted(),
-		}
-		if image := s.Image(v.Image); image != nil {
-			spec.Image = image.ForHosts()
-		}
-		specs = append(specs, spec)
-	}
-	return specs, h.Reassigned
-}
-
 // listsAnew reports whether a note is the first since a restore to complete the host's addresses, even if the backup has the same.
 func (s *View) listsAnew(h *HostEntry, n *model.HostNote) bool {
 	if n.Exposed == nil || !s.Ledger().Host(h.ID).Unlisted {

@@ -160,7 +160,7 @@ func (ss *statuses) doubt(m *vm.Amendment, a *vm.Assignment) {
 		}
 	}
 	for i, s := range ss.others {
-		if disk := a.Disk(s.other.disk.ID); m.Beyond || disk == nil || m.Covers(disk.VM) || s.other.disk.Note != (vm.Note{}) {
+		if disk := a.Disk(s.other.disk.ID); disk == nil || m.CoversDisksOf(disk.VM) || s.other.disk.Note != (vm.Note{}) {
 			ss.others[i] = ss.again(s)
 		}
 	}

@@ -181,13 +181,15 @@ func (w *world) apply(c state.Command) state.Result {
 	if err != nil {
 		panic(err)
 	}
+	before := w.log.Freeze()
 	if c.SnapshotReports != nil {
-		before := w.log.Freeze()
 		defer w.checkReady(before)
 		defer w.checkGone(before)
 	}
 	defer w.followSwitches()
-	return w.log.Apply(decoded)
+	result := w.log.Apply(decoded)
+	w.checkAmendments(before, &result)
+	return result
 }
 
 // deliver takes any command that is on its way, so hosts' words overtake each other. Some are lost, and some come twice.

@@ -22,6 +22,7 @@ const (
 	NotHeldInVain Promise = "No VM is held for a disk that nobody has"
 	Ends          Promise = "Every operation ends"
 	TrueSuccess   Promise = "A success is true"
+	Amended       Promise = "An amendment leaves a host with its whole assignment"
 	Recovers      Promise = "Once the faults end, every VM runs and every disk has a record"
 )
 
