@@ -42,6 +42,8 @@ func (q *queue[T]) popWhile(settle func(n uint32, item *T) bool) {
 	q.items, q.first = q.items[:copy(q.items, q.items[done:])], q.first+uint32(done)
 	if len(q.items) == 0 && uint32(cap(q.items)) > min(keptChanges, q.first/timesFilled) {
 		q.items = nil
+	} else if cap(q.items) > max(keptChanges, 4*len(q.items)) { // A busy tenant's is never empty, and must not keep the room of a burst.
+		q.items = append(make([]T, 0, 2*len(q.items)), q.items...)
 	}
 }
 

@@ -345,6 +345,7 @@ func (w *world) heal() {
 			return slices.ContainsFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.Host != 0 && v.Reported != vm.Running })
 		})
 	})
+	w.awaitAssignments()
 	w.await(timing.Lease, "every host to hold its own tenants and no others", func() bool {
 		return !slices.ContainsFunc(w.hosts, func(h *host) bool {
 			s, err := h.filter.State()
