@@ -82,7 +82,7 @@ func (r *Replica) reportBacklog(now time.Time) *scheduler.Backlog {
 		r.findSwampers(now)
 		b.rooms = r.swampersRooms(now)
 	}
-	report := &scheduler.Backlog{Spread: max(r.spread(now, r.orders.Load().live), b.leadersSpread), Leader: id.Forever, Swampers: b.rooms}
+	report := &scheduler.Backlog{Spread: max(r.spread(now, r.orders.Load().senders), b.leadersSpread), Leader: id.Forever, Swampers: b.rooms}
 	fenced := r.tracker.CountFenced()
 	report.WritesOff, b.fenced = max(fenced-b.fenced, b.fenced-fenced) >= manySessions, fenced
 	if now.Sub(b.leaderAt) < timing.SlowCommit {
@@ -92,14 +92,14 @@ func (r *Replica) reportBacklog(now time.Time) *scheduler.Backlog {
 }
 
 // spread is the version up to which the median host owes nothing. If this replica is among some senders, it takes only its own hosts.
-func (r *Replica) spread(now time.Time, senders []Peer) id.Version {
-	hosts, sends := len(r.hosts), slices.Contains(senders, r.cfg.Self)
+func (r *Replica) spread(now time.Time, s senders) id.Version {
+	hosts, sends := len(r.hosts), slices.Contains(s.Live, r.cfg.Self)
 	if sends {
-		hosts /= len(senders)
+		hosts /= len(s.Live)
 	}
 	owed := make([]id.Version, 0, 4*spreadSample)
 	for slot := 0; slot < len(r.hosts); slot += hosts/spreadSample | 1 {
-		if h := r.hosts[slot]; h == nil || sends && (&rack{hash: h.rackHash}).sender(senders) != r.cfg.Self {
+		if h := r.hosts[slot]; h == nil || sends && s.of(h.rackHash, h.Zone) != r.cfg.Self {
 			continue
 		}
 		if r.tracker.HeardSince(int32(slot), now.Add(-timing.Renew-timing.MaxRetry)) {

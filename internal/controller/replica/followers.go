@@ -51,9 +51,6 @@ func (fs followers) leaving(self Peer, selfLeaves bool) (peers []Peer) {
 	return peers
 }
 
-// leaderSendsUpTo is the most replicas among which the leader takes racks. It also hears every acknowledgement, and plans.
-const leaderSendsUpTo = 3
-
 // silentFor is as many beats as a dead follower keeps its racks when there is a sound one to compare it with.
 const silentFor = 3
 
@@ -87,9 +84,6 @@ func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *
 	maps.DeleteFunc(staying, func(peer Peer, _ time.Duration) bool { return slices.Contains(leaving, peer) })
 	if len(staying) > 0 {
 		keepUp = staying
-	}
-	if len(keepUp) > leaderSendsUpTo {
-		delete(keepUp, self)
 	}
 	return slices.Sorted(maps.Keys(keepUp))
 }

@@ -25,7 +25,7 @@ func (r *Replica) Leave() {
 // Left reports whether the leader has acted on Leave, and whether it found another replica for the racks.
 func (r *Replica) Left() (left, relieved bool) {
 	o := r.orders.Load()
-	return o.released, !slices.Contains(o.live, r.cfg.Self)
+	return o.released, !slices.Contains(o.Live, r.cfg.Self)
 }
 
 // PeerDown says that another replica's process has ended. If that is wrong, its next answer to a beat puts it right.
@@ -49,7 +49,7 @@ func (r *Replica) hearDepartures(now time.Time) {
 
 // inherited is who shares the racks until a new leader has heard from its followers. It is nil if that is unknown.
 func (r *Replica) inherited() (live []Peer) {
-	for _, peer := range r.orders.Load().live {
+	for _, peer := range r.orders.Load().Live {
 		if !slices.Contains(r.stepper.down, peer) {
 			live = append(live, peer)
 		}

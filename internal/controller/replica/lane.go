@@ -71,7 +71,7 @@ func (l *Lane) Turn(now time.Time, out *Outbox) time.Duration {
 	// The editions come last, so that they are no older than those by which the rest was addressed.
 	errands, datagrams := l.errands.take(), l.arrivals.take()
 	l.follow(now)
-	l.rounds.setLive(l.replica.orders.Load().live)
+	l.rounds.setSenders(l.replica.orders.Load())
 	for _, e := range errands {
 		if e.epoch == l.edition.epoch {
 			e.do(now)

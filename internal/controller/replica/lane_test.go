@@ -153,7 +153,7 @@ func (s *sole) leaveSomePacketsBehind() id.Version {
 func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
 	s := racked(t, 1, 1)
 	host, l, head := s.up[0], s.lanes[0], s.leaveSomePacketsBehind()
-	s.orders.Store(&orders{live: []Peer{2}})
+	s.orders.Store(&orders{senders: senders{Live: []Peer{2}}})
 	out := new(Outbox)
 	l.Turn(s.now, out)
 	out.reset(wire.Key{}, wire.MaxUpdate)

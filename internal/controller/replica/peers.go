@@ -30,7 +30,7 @@ type heartbeat struct {
 	Spread id.Version `cbor:"20,keyasint,omitempty"`
 	Term   uint64     `cbor:"1,keyasint"`
 	At     int64      `cbor:"2,keyasint"` // on the leader's clock
-	Live   []Peer     `cbor:"3,keyasint,omitempty"`
+	senders
 	// Leaving are the replicas that have said that they are about to stop.
 	Leaving []Peer `cbor:"21,keyasint,omitempty"`
 	// Version is the leader's.

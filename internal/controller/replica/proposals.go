@@ -102,7 +102,7 @@ func (p *proposals) considerResignation(s *state.State, r *rollout.Resignation) 
 }
 
 func (r *Replica) boots() int {
-	return int(bootsPerRetry*timing.Beat/max(r.Trip(), timing.Beat)) / max(1, len(r.orders.Load().live))
+	return int(bootsPerRetry*timing.Beat/max(r.Trip(), timing.Beat)) / max(1, len(r.orders.Load().Live))
 }
 
 func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout.Host, boots int) bool {

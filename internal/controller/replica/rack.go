@@ -22,20 +22,6 @@ type rack struct {
 	trip time.Duration
 }
 
-// sender picks a rack's replica by rendezvous hashing, so that one that comes or goes moves only its own racks.
-func (r *rack) sender(live []Peer) (best Peer) {
-	var highest uint64
-	for _, p := range live {
-		x := (r.hash ^ uint64(p)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-		x = (x ^ x>>31) * 0x94d049bb133111eb
-		x ^= x >> 29
-		if x >= highest {
-			best, highest = p, x
-		}
-	}
-	return best
-}
-
 func (r *rack) noteBundle(now time.Duration) {
 	if r.latest != stamp(now) { // a large rack is sent several at once
 		r.previous, r.latest = r.latest, stamp(now)

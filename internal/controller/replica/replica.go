@@ -87,6 +87,7 @@ type Replica struct {
 	tracking  sync.Mutex
 	edition   *edition
 	hosts     []*hostCopy // by slot
+	zones     zoneSizes
 	steppedAt time.Time
 	tracker   *rollout.Tracker
 	renewals  renewals

@@ -17,9 +17,10 @@ type rounds struct {
 	self  Peer
 	began time.Time
 	heavy int // the bytes that make an update so
-	// live are the replicas that share the racks, as the leader last said.
-	live  []Peer
-	racks map[uint64]*rack
+	// senders are as the leader last said, in orders.
+	senders senders
+	orders  *orders
+	racks   map[uint64]*rack
 
 	// These are indexed by slot. Another lane's host has no mark, and an empty link.
 	marks []mark
@@ -196,7 +197,7 @@ func (s *rounds) owes(slot int32) bool {
 func (s *rounds) sendsTo(slot int32) bool { return s.marks[slot]&mine != 0 }
 
 func (s *rounds) assign(slot int32) {
-	if is := s.links[slot].rack.sender(s.live) == s.self; is == s.sendsTo(slot) {
+	if is := s.senders.of(s.links[slot].rack.hash, s.links[slot].host.Zone) == s.self; is == s.sendsTo(slot) {
 		return
 	} else if s.marks[slot] ^= mine; !is {
 		s.mine--
@@ -208,11 +209,11 @@ func (s *rounds) assign(slot int32) {
 	}
 }
 
-func (s *rounds) setLive(live []Peer) {
-	if slices.Equal(live, s.live) {
+func (s *rounds) setSenders(o *orders) {
+	same := o == s.orders || o.senders.equal(s.senders)
+	if s.orders, s.senders = o, o.senders; same {
 		return
 	}
-	s.live = live
 	for slot := range s.links {
 		if s.links[slot].host != nil {
 			s.assign(int32(slot))
@@ -302,7 +303,7 @@ const (
 // racks fall to them unevenly. A wide barrier waits for the longest round, so shorter ones elsewhere would only add work.
 func (s *rounds) restFor(hosts int) time.Duration {
 	own := max(s.mine, hosts, 1)
-	even := max(s.perLane/max(len(s.live), 1), own/2)
+	even := max(s.perLane/max(len(s.senders.Live), 1), own/2)
 	return time.Duration(hosts*even) * restPerHost / time.Duration(own)
 }
 

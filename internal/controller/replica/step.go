@@ -140,6 +140,7 @@ func (r *Replica) takeIn(e *edition) {
 	r.edition = e
 	if e.fresh {
 		r.tracker, r.hosts, r.stepper, r.renewals = rollout.NewTracker(now, ledger), nil, stepper{}, renewals{count: r.renewals.count}
+		r.zones = zoneSizes{}
 		r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
 	} else {
 		r.tracker.Applied(now, ledger, &e.events)
@@ -147,6 +148,7 @@ func (r *Replica) takeIn(e *edition) {
 	last := int32(ledger.Slots() - 1)
 	r.hosts, r.stepper.untold = rollout.Grown(r.hosts, last), rollout.Grown(r.stepper.untold, last)
 	for _, h := range e.copies {
+		r.zones.follow(r.hosts[h.Slot()], h)
 		r.hosts[h.Slot()] = h
 	}
 }
@@ -249,12 +251,12 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 		return false
 	}
 	*last, r.stepper.down = *b, nil
-	was, is := r.orders.Load(), &orders{b.Live, b.Prompt, slices.Contains(b.Leaving, r.cfg.Self)}
+	was, is := r.orders.Load(), &orders{b.senders, b.Prompt, slices.Contains(b.Leaving, r.cfg.Self)}
 	if b.Live == nil {
-		is.live = was.live
+		is.senders = was.senders
 	}
 	r.orders.Store(is)
-	if !slices.Equal(was.live, is.live) {
+	if !was.equal(is.senders) {
 		r.wakeLanes()
 	}
 	r.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
@@ -263,7 +265,7 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 
 // orders is what lanes need of the latest beat.
 type orders struct {
-	live   []Peer
+	senders
 	prompt bool
 	// released says that the leader knows that this replica is about to stop.
 	released bool
@@ -277,7 +279,7 @@ func (r *Replica) wakeLanes() {
 
 // stepIn sends to the hosts that the leader misses, if it is this replica's turn: their own sender may be at fault.
 func (r *Replica) stepIn(hosts []id.Host, turn uint64) {
-	live := r.orders.Load().live
+	live := r.orders.Load().Live
 	for _, host := range hosts {
 		slot, ok := r.tracker.SlotOf(host)
 		if ok && len(live) > 0 && live[(r.hosts[slot].rackHash+turn)%uint64(len(live))] == r.cfg.Self {
@@ -303,7 +305,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 	leading := r.stepper.leading
 	var cmd rollout.Command
 	if now.Sub(leading.beatAt) >= timing.Beat {
-		b = &heartbeat{Term: leading.term, At: now.UnixNano(), Version: r.tracker.Version(), Spread: r.spread(now, nil)}
+		b = &heartbeat{Term: leading.term, At: now.UnixNano(), Version: r.tracker.Version(), Spread: r.spread(now, senders{})}
 		leading.leases.Review(now, &cmd)
 		b.Prompt = leading.leases.Prompt(now)
 		if now.Sub(leading.stuckAt) >= timing.StepIn {
@@ -311,10 +313,10 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 			b.Countdowns = r.tracker.Countdowns(now)
 		}
 		if leading.beatAt.IsZero() {
-			b.Live = r.inherited()
+			b.senders = r.pickSenders(r.inherited())
 		} else {
 			b.Leaving = leading.followers.leaving(r.cfg.Self, r.departures.leaving.Load())
-			b.Live = leading.followers.live(now, r.cfg.Self, r.probe(now), r.tracker, b.Leaving)
+			b.senders = r.pickSenders(leading.followers.live(now, r.cfg.Self, r.probe(now), r.tracker, b.Leaving))
 		}
 		leading.beatAt = now
 		r.followBeat(now, b)

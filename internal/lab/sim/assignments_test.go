@@ -22,6 +22,9 @@ func (w *world) createOn(h *host, userData string) id.VM {
 	return slices.MaxFunc(w.vmsOf(t.id), func(a, b *state.VM) int { return cmp.Compare(a.Placed, b.Placed) }).ID
 }
 
+// spacious is ideal, with enough VMs for some to be spared.
+func spacious(w *world) { ideal(w); w.tenantCount, w.pool.Bits = 1, 28 }
+
 // makeRoom frees some addresses.
 func (w *world) makeRoom(vms int, spared *host) {
 	for _, t := range w.tenants {
@@ -42,7 +45,7 @@ func (w *world) awaitRunning(v id.VM, limit time.Duration) {
 }
 
 func TestACreateCostsItsHostNoPullAndOneStatus(t *testing.T) {
-	scriptOn(t, ideal, func(w *world) {
+	scriptOn(t, spacious, func(w *world) {
 		h := w.ordinary()
 		h.reportTime = time.Millisecond
 		w.makeRoom(3, h)
@@ -68,7 +71,7 @@ func TestACreateCostsItsHostNoPullAndOneStatus(t *testing.T) {
 
 // Its pull of the first VM is slow, and the update with the second continues an assignment that it lacks.
 func TestAnAmendmentThatOvertakesAPullLosesNoVM(t *testing.T) {
-	scriptOn(t, ideal, func(w *world) {
+	scriptOn(t, spacious, func(w *world) {
 		h := w.ordinary()
 		w.makeRoom(2, h)
 		h.reportTime, h.pullTime = time.Millisecond, time.Second

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -29,6 +30,15 @@ func (w *world) zoneName(n int) string {
 		return ""
 	}
 	return fmt.Sprint("zone-", n%w.zones)
+}
+
+// nameZones tells the log the controllers' zones, if there are any, so that each sends to its own.
+func (w *world) nameZones() {
+	for i, c := range w.controllers {
+		if addr := c.endpoint().String(); w.zones > 0 {
+			w.administer(state.Command{PutController: &state.Controller{Node: uint64(c.id), Name: c.name, APIAddr: addr, HostsAddr: addr, PeerAddr: addr, Zone: w.zoneName(i)}})
+		}
+	}
 }
 
 func (w *world) zoneOf(h *host) zone { return w.zone(slices.Index(w.hosts, h)) }

@@ -27,6 +27,8 @@ type network struct {
 	// cuts counts the faults that silently drop what one node sends to another.
 	cuts    [maxNodes][maxNodes]int
 	latency time.Duration
+	// distance, unless nil, adds to the delay between two nodes.
+	distance func(from, to *node) time.Duration
 }
 
 func (n *network) newNode(name string) *node {
@@ -60,7 +62,11 @@ func (n *network) sever(a, b []*node) (heal func()) {
 }
 
 func (n *network) delay(from, to *node) time.Duration {
-	return n.between(50*time.Microsecond, n.latency) + from.lag + to.lag
+	delay := n.between(50*time.Microsecond, n.latency) + from.lag + to.lag
+	if n.distance != nil {
+		delay += n.distance(from, to)
+	}
+	return delay
 }
 
 // datagram delivers a message out of order, now and then twice, and by chance lost never.

@@ -166,17 +166,19 @@ func TestAVMThatComesBackToAHostHasItsUserData(t *testing.T) {
 	})
 }
 
-// The last agent took the profile that told of the deletion, so no datagram brings it again.
+// The last agent took the update that told of the deletion, so no datagram brings it again.
 func TestAnAgentThatRestartsWithoutTCPFollowsItsVMs(t *testing.T) {
 	for _, refused := range []bool{false, true} {
 		t.Run(fmt.Sprint("refused=", refused), func(t *testing.T) {
-			scriptOn(t, ideal, func(w *world) {
+			scriptOn(t, spacious, func(w *world) {
 				h, tenant := w.ordinary(), w.tenants[0]
 				gone := w.vmsOf(tenant.id)[0].ID
 				runs := func() bool { return slices.ContainsFunc(h.guests, func(g *guest) bool { return g.ID == gone }) }
 				w.await(timing.Lease, "the VM to run", runs)
+				w.makeRoom(1, h)
 				end := w.begin("scripted", true, h)
 				h.noStreams, h.refusesStreams, h.losesDatagram = !refused, refused, allParts
+				w.createOn(h, strings.Repeat("large", 4000)) // which it must pull before it can take the deletion
 				var d draft
 				d.deleteVM(gone)
 				w.send(tenant, d)

@@ -80,15 +80,17 @@ type world struct {
 	members                   []core.Member
 	voters, nonVoters         int
 	fleet, racks, tenantCount int
-	zones                     int // zero if none is named
-	maxUpdate, smallTenant    int
-	lanes, editionsPerTurn    int
-	laneStalls                float64 // the chance that a turn comes late
-	history                   time.Duration
-	pool                      policy.Prefix
-	latePool                  time.Duration // when its upper half comes
-	snapshotEvery             int
-	peerLoss, linkLoss        float64
+	// via, unless nil, is the controller that all clients use.
+	via                    *controller
+	zones                  int // zero if none is named
+	maxUpdate, smallTenant int
+	lanes, editionsPerTurn int
+	laneStalls             float64 // the chance that a turn comes late
+	history                time.Duration
+	pool                   policy.Prefix
+	latePool               time.Duration // when its upper half comes
+	snapshotEvery          int
+	peerLoss, linkLoss     float64
 
 	// The seed's choice of faults.
 	hostMenu     []func(*world, *host)
@@ -260,6 +262,7 @@ func (w *world) found() {
 	if w.live != nil {
 		w.administer(state.Command{AddImage: &state.Image{Name: guestImage, URL: "https://images.example/image", SHA256: state.HashToken(guestImage)}})
 	}
+	w.nameZones()
 	for i := range w.fleet {
 		name := fmt.Sprint("host-", i+1)
 		h := &host{key: state.HashToken(name), health: health{excused: 1}}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,7 +52,7 @@ func (w *world) submit(c state.Command, done func(state.Result)) {
 		if w.truth.waiting[c.Request.Nonce] == nil {
 			return false
 		}
-		if via := pick(w.schedule, w.controllers...); via.raft != nil && !last.queued() {
+		if via := cmp.Or(w.via, pick(w.schedule, w.controllers...)); via.raft != nil && !last.queued() {
 			via.later(0, func() {
 				if c.Change != nil && !w.unscheduled {
 					last = via.admission.submit(&c, encoded)
