@@ -210,7 +210,7 @@ func (s *rounds) assign(slot int32) {
 }
 
 func (s *rounds) setSenders(o *orders) {
-	same := o == s.orders || o.senders.equal(s.senders)
+	same := o == s.orders || o.equal(s.senders)
 	if s.orders, s.senders = o, o.senders; same {
 		return
 	}

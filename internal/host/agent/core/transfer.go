@@ -301,10 +301,13 @@ func (c *Core) request(now time.Time, p *Pull) {
 		c.tellOtherReplicas(p, q)
 	}
 	doublings := p.unanswered
-	if p.answer != nil { // the replica has done its work, so silence is likelier loss than load
+	switch {
+	case p.answer != nil: // the replica has done its work, so silence is likelier loss than load
 		doublings /= 2
-	} else if p.Cold { // nothing waits for the host, and thousands may be asking
+	case p.Cold: // nothing waits for the host, and thousands may be asking
 		doublings += 3
+	case p.left > 0: // one more loss, at the next replica, must not cost a grant the longest wait
+		doublings = max(doublings-2, 0)
 	}
 	p.due = now.Add(p.slack + min(timing.Backoff(timing.Beat, doublings, timing.MaxRetry/2), max(p.patience()-now.Sub(p.askedAt), timing.Beat)))
 	p.unanswered++
