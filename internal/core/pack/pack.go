@@ -101,6 +101,9 @@ func (r *Reader) Take(n int) []byte {
 	return r.bytes[r.at-n : r.at : r.at]
 }
 
+// Rest is Take for all that is left.
+func (r *Reader) Rest() []byte { return r.Take(len(r.bytes) - r.at) }
+
 // Bytes is Text, and leaves the bytes where they are.
 func (r *Reader) Bytes() []byte { return r.Take(r.Count(1)) }
 

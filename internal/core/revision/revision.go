@@ -28,9 +28,16 @@ func (n *Number) UnmarshalCBOR(data []byte) error {
 	if err := cbor.Unmarshal(data, &number); err != nil {
 		return err
 	}
+	*n = Number(number)
+	return checkKnown(number)
+}
+
+// Check is UnmarshalCBOR's refusal, for other encodings.
+func (n Number) Check() error { return checkKnown(uint64(n)) }
+
+func checkKnown(number uint64) error {
 	if number > uint64(Current) {
 		return fmt.Errorf("revision %d is that of a newer release", number)
 	}
-	*n = Number(number)
 	return nil
 }

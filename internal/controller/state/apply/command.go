@@ -1,9 +1,6 @@
 package apply
 
 import (
-	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
@@ -15,13 +12,13 @@ import (
 )
 
 // Command is one entry of the replicated log. Exactly one of the fields from
-// Genesis on is set.
+// Genesis on is set. Its fields are packed in the order of their keys: after adding one, at any depth, run go generate here.
 type Command struct {
 	Request model.RequestID `cbor:"1,keyasint,omitzero"`
 	// At is its proposer's guess of the time, and then the leader's. It counts only if the clock has no mark for Steady.
-	At model.Time `cbor:"2,keyasint,omitempty"`
+	At model.Time `pack:"-"`
 	// Steady is the leader's steady clock as it logged the command.
-	Steady model.SteadyReading `cbor:"-"`
+	Steady model.SteadyReading `pack:"-"`
 	// Actor is checked when the command applies, so that a token revoked while
 	// the command was on its way does nothing.
 	Actor model.TokenID `cbor:"3,keyasint,omitempty"`
@@ -253,47 +250,4 @@ type AddPool struct {
 // RemoveImage forgets an image that no VM uses.
 type RemoveImage struct {
 	Name string `cbor:"1,keyasint"`
-}
-
-// Encode returns the command as it is logged.
-func (c *Command) Encode() []byte {
-	if !c.packs() {
-		return slices.Concat(c.Steady.Header(), []byte{model.CBORCommand}, model.Marshal(c))
-	}
-	p := model.Packer{Bytes: append(append(make([]byte, 0, 128), c.Steady.Header()...), model.PackedCommand)}
-	c.pack(&p)
-	return p.Bytes
-}
-
-// Decode reads a logged command.
-func Decode(data []byte) (*Command, error) {
-	c := new(Command)
-	return c, c.Decode(data)
-}
-
-// Decode replaces the command with one that Encode wrote. The state keeps no Command, so one may serve again.
-func (c *Command) Decode(data []byte) error {
-	*c = Command{}
-	if len(data) > 0 && data[0] == model.StampedCommand {
-		p := model.Unpacker(data[1:])
-		if c.Steady.Pack(p); p.Damaged {
-			return errors.New("state: a command's stamp is damaged")
-		}
-		data = p.Bytes
-	}
-	switch {
-	case len(data) > 0 && data[0] == model.CBORCommand:
-		if err := model.Decoding.Unmarshal(data[1:], c); err != nil {
-			return fmt.Errorf("state: decode command: %w", err)
-		}
-	case len(data) > 0 && data[0] == model.PackedCommand:
-		p := model.Unpacker(data[1:])
-		c.pack(p)
-		if p.Damaged || len(p.Bytes) > 0 {
-			return errors.New("state: a packed command is damaged")
-		}
-	default:
-		return errors.New("state: a command is in an unknown format; a newer release may have written it")
-	}
-	return nil
 }

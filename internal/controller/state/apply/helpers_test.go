@@ -27,14 +27,6 @@ func equal[T comparable](t testing.TB, what string, got, want T) {
 	}
 }
 
-func named(name string) model.GroupRef { return model.GroupRef{Name: name} }
-
-var allowAll = model.RuleSpec{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: math.MaxUint16}}
-
-func addRule(g string, r model.RuleSpec) change.Edit {
-	return change.Edit{AddRule: &change.AddRule{Group: named(g), Rule: r}}
-}
-
 // fill sets every exported field at random.
 func fill(r *rand.Rand, v reflect.Value) {
 	switch kind := v.Kind(); {
@@ -50,7 +42,11 @@ func fill(r *rand.Rand, v reflect.Value) {
 	case kind == reflect.String:
 		v.SetString(fmt.Sprint(r.Uint64()))
 	case kind == reflect.Map:
-		v.Set(reflect.ValueOf(map[string]string{"a": "", fmt.Sprint(r.Uint64()): "b"}))
+		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		fill(r, key)
+		fill(r, value)
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(key, value)
 	case kind == reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
 		fill(r, v.Elem())
@@ -66,4 +62,11 @@ func fill(r *rand.Rand, v reflect.Value) {
 			fill(r, v.Index(i))
 		}
 	}
+}
+func named(name string) model.GroupRef { return model.GroupRef{Name: name} }
+
+var allowAll = model.RuleSpec{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: math.MaxUint16}}
+
+func addRule(g string, r model.RuleSpec) change.Edit {
+	return change.Edit{AddRule: &change.AddRule{Group: named(g), Rule: r}}
 }

@@ -28,3 +28,8 @@ func TestStampChangesOnlyTheTime(t *testing.T) {
 		equal(t, "the decoded reading", must(Decode(c.Encode())).Steady, c.Steady)
 	}
 }
+
+func TestACommandWithNoTimeIsNotStamped(t *testing.T) {
+	proposed := (&Command{Revision: revision.Current}).Encode()
+	equal(t, "it stays as it is", bytes.Equal(Stamp(proposed, 1<<41, model.SteadyReading{Clock: 1, MS: 7}), proposed), true)
+}

@@ -1,8 +1,6 @@
 package change
 
 import (
-	"cmp"
-
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -157,16 +155,4 @@ func (ed *Editor) apply(e *Edit) *model.Error {
 	ed.ifVersion, ed.ifTaken, ed.force, ed.unseen = e.IfVersion, e.IfTaken, e.Force, e.Unseen
 	ed.ifQuarantine = e.IfQuarantine
 	return kind.apply(ed)
-}
-
-func (e Edit) ChecksMembersGroup() bool {
-	m := cmp.Or(e.AddMember, e.RemoveMember)
-	return m != nil && m.IfGroup != 0
-}
-
-func (e Edit) KeepsDescription() bool { return e.AddRule != nil && e.AddRule.KeepDescription }
-
-func (e Edit) HasTerm() bool {
-	return e.AddRule != nil && (e.AddRule.KeepExpiry || e.AddRule.Rule.Term != model.Term{}) ||
-		e.RemoveRule != nil && e.RemoveRule.Rule != nil && e.RemoveRule.Rule.Term != model.Term{}
 }

@@ -119,18 +119,3 @@ type SteadyReading struct {
 	Clock SteadyClock `cbor:"1,keyasint,omitempty"`
 	MS    int64       `cbor:"2,keyasint,omitempty"`
 }
-
-func (r *SteadyReading) Pack(p *Packer) {
-	PackWord(p, &r.Clock)
-	PackNumber(p, &r.MS)
-}
-
-// Header is what comes before a command that has this reading.
-func (r SteadyReading) Header() []byte {
-	if r.Clock == 0 {
-		return nil
-	}
-	p := Packer{Bytes: append(make([]byte, 0, 24), StampedCommand)}
-	r.Pack(&p)
-	return p.Bytes
-}

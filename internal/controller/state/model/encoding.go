@@ -2,13 +2,6 @@ package model
 
 import "github.com/fxamacker/cbor/v2"
 
-// The first byte of an encoded command says what follows.
-const (
-	CBORCommand = 1 + iota
-	PackedCommand
-	StampedCommand // a SteadyReading, and then one of the others
-)
-
 var (
 	Encoding = must(cbor.EncOptions{
 		Sort: cbor.SortCoreDeterministic,
@@ -16,8 +9,7 @@ var (
 		OmitEmpty:     cbor.OmitEmptyGoValue,
 		NilContainers: cbor.NilContainerAsEmpty,
 	}.UserBufferEncMode())
-	// Whatever Encode writes must decode, or one request would stop every
-	// replica: so text is checked in Apply, not here. An unknown field is an
+	// Whatever was written must decode, so text is checked where it enters, and not here. An unknown field is an
 	// error, because a replica that skipped it would part from the others.
 	Decoding = must(cbor.DecOptions{
 		UTF8:              cbor.UTF8DecodeInvalid,

@@ -1,15 +1,10 @@
 package model
 
-import (
-	"encoding/binary"
-
-	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
-)
+import "encoding/binary"
 
 //go:generate go run github.com/palisade-cloud/palisade/internal/lab/packgen VM Group
 
-// Commands and receipts are packed by hand: their fields in a fixed order, with no tags.
+// Receipts and requests are packed by hand: their fields in a fixed order, with no tags.
 // That is several times faster than CBOR, and makes no garbage. Each pack method serves for both
 // writing and reading, so the two cannot differ. The order of its calls is the stored format.
 
@@ -61,14 +56,6 @@ func (p *Packer) Length(n int) int {
 	return n
 }
 
-func (p *Packer) Flag(b *bool) {
-	n := CountTrue(*b)
-	PackNumber(p, &n)
-	if p.Reading {
-		*b = n != 0
-	}
-}
-
 // Fixed packs an array.
 func (p *Packer) Fixed(b []byte) {
 	if p.Reading {
@@ -83,55 +70,5 @@ func PackText[S ~string](p *Packer, s *S) {
 		*s = S(p.Take(n))
 	} else {
 		p.Bytes = append(p.Bytes, *s...)
-	}
-}
-
-// PackList packs a list's length, and returns the list for the caller to pack its items.
-func PackList[T any](p *Packer, list *[]T) []T {
-	if n := p.Length(len(*list)); p.Reading && n > 0 {
-		*list = make([]T, n)
-	}
-	return *list
-}
-
-func (p *Packer) rule(r *policy.Rule) {
-	PackNumber(p, &r.Direction)
-	PackNumber(p, &r.Proto)
-	PackNumber(p, &r.Lo)
-	PackNumber(p, &r.Hi)
-	PackNumber(p, &r.Peer)
-	PackNumber(p, &r.CIDR.Addr)
-	PackNumber(p, &r.CIDR.Bits)
-}
-
-// PackOptional packs whether there is a value, and reports that for the caller to pack it.
-func PackOptional[T any](p *Packer, v **T) bool {
-	there := *v != nil
-	p.Flag(&there)
-	if there && p.Reading {
-		*v = new(T)
-	}
-	return there
-}
-
-func (p *Packer) Advances(list *[]rollout.Advance) {
-	for i := range PackList(p, list) {
-		a := &(*list)[i]
-		PackNumber(p, &a.Tenant)
-		PackNumber(p, &a.Cleared)
-		PackNumber(p, &a.Opened)
-	}
-}
-
-func (r *GroupRef) Pack(p *Packer) {
-	PackNumber(p, &r.ID)
-	PackText(p, &r.Name)
-}
-
-func (r *RuleSpec) Pack(p *Packer) {
-	p.rule(&r.Rule)
-	PackText(p, &r.PeerName)
-	if PackOptional(p, &r.Description) {
-		PackText(p, r.Description)
 	}
 }

@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 )
 
@@ -41,5 +40,3 @@ func SortedSet[T cmp.Ordered](items []T) []T {
 
 // Nearly all of the log is edits of rules and members, and their advances. Every replica
 // decodes each on the one goroutine that applies them, so those two kinds of command are packed.
-
-func IsZero[T any](v *T) bool { return reflect.ValueOf(v).Elem().IsZero() }
