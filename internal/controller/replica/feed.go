@@ -126,8 +126,8 @@ func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.
 		if t.unsent.add(len(e.Ops)) {
 			backlogs = append(backlogs, e.Tenant)
 		}
-		if e.Local.Size() > 0 {
-			log.addLocal(e.Version, *e.Local)
+		if len(e.Local) > 0 {
+			log.addLocal(e.Version, e.Local)
 		}
 	}
 	return backlogs

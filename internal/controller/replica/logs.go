@@ -90,7 +90,7 @@ type localChange struct {
 }
 
 func (t *tenantLog) addLocal(v id.Version, l rollout.Local) {
-	t.locals, t.localSize = append(t.locals, localChange{v, l}), t.localSize+l.Size()
+	t.locals, t.localSize = append(t.locals, localChange{v, l}), t.localSize+len(l)
 	if t.localSize > localBytes && len(t.locals) > 1 {
 		t.forget(t.locals[(len(t.locals)-1)/2].version)
 	}
@@ -101,7 +101,7 @@ func (t *tenantLog) addLocal(v id.Version, l rollout.Local) {
 func (t *tenantLog) forgetLocals() {
 	n := 0
 	for ; n < len(t.locals) && t.locals[n].version <= t.base; n++ {
-		t.localSize -= t.locals[n].Size()
+		t.localSize -= len(t.locals[n].Local)
 	}
 	if n > 0 {
 		t.locals = slices.Clone(t.locals[n:])

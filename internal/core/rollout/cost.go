@@ -16,9 +16,7 @@ func (l *Ledger) LastCost() (hosts, deliveries int) {
 		e := &l.events.Edits[i]
 		// A change whose ops are all local still has a header, of less than one op.
 		bytes += len(e.Ops) / OpBytes * OpBytes * l.Reach(e.Tenant)
-		for _, p := range e.Local.parts {
-			bytes += int(p.to - p.from)
-		}
+		bytes += e.Local.sizeForAll()
 		if w := l.windows.Get(e.Tenant); w != nil { // each host that gains the tenant loads it whole
 			bytes += len(l.events.TenantsChanged) * w.encoded
 		}

@@ -41,7 +41,7 @@ func (l *Ledger) Awaits(b Barrier) []int32 {
 type Edit struct {
 	Tenant         id.Tenant
 	Ops            []byte // as policy.AppendChange writes them
-	Local          *Local
+	Local          Local
 	Version, Floor id.Version
 	// Gone says that the tenant has no facts left.
 	Gone bool

@@ -65,7 +65,7 @@ type working struct {
 	events      Events
 	scoper      scoper
 	crossings   []crossing
-	drafted     Local // split works here, and returns a copy of just the size that it needs
+	drafted     localDraft
 }
 
 // Writer is the right to change a ledger. A Ledger itself exports only what reads.

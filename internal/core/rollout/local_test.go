@@ -140,7 +140,7 @@ func TestAMemberThatComesAndGoesWithinTheWindowBringsNoRules(t *testing.T) {
 		l = must(LoadLedger(l.Snapshot()(), l.Revision()))
 		l.Next()
 		l.Change(tenant, []policy.Op{op})
-		if size := l.Events().Edits[0].Local.Size(); size > 0 {
+		if size := len(l.Events().Edits[0].Local); size > 0 {
 			t.Errorf("change %d came with %d bytes for the host", i, size)
 		}
 	}

@@ -224,7 +224,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 }
 
 func (l *Ledger) announceFloor(w *window, gone bool) {
-	e := Edit{Tenant: w.tenant, Local: &noLocal, Version: l.version, Floor: w.table.Floor(), Gone: gone}
+	e := Edit{Tenant: w.tenant, Version: l.version, Floor: w.table.Floor(), Gone: gone}
 	if len(l.crossings) > 0 {
 		e.Ops, e.Local = l.split(w, nil)
 	}
