@@ -2,7 +2,6 @@ package apply
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -93,7 +92,13 @@ func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *model.Error {
 	}
 	const waiting = "too many changes of %s are waiting for hosts, so for now it takes only revocations; try again shortly"
 	table := w.Ledger().Table(t)
-	shared := sync.OnceValue(func() int { return table.RuleTurnsBeyond(OwnRuleTurns) })
+	turns := -1
+	shared := func() int {
+		if turns < 0 {
+			turns = table.RuleTurnsBeyond(OwnRuleTurns)
+		}
+		return turns
+	}
 	for i := range ops {
 		switch op := &ops[i]; {
 		case op.Kind == policy.AddRule && table.RuleTurns(op.Group) >= OwnRuleTurns && shared() >= SharedRuleTurns:

@@ -18,9 +18,10 @@ func (w *write) hashResult() {
 		w.SetResults(w.Fingerprint())
 		return
 	}
-	sum := w.Results().Then(fingerprint.Of(&w.result))
-	for _, e := range w.Ledger().Events().Edits {
-		sum += fingerprint.Sum(e.Tenant).Then(fingerprint.Sum(e.Floor)).Then(fingerprint.Of(e.Ops))
+	sum, edits := w.Results().Then(fingerprint.Of(&w.result)), w.Ledger().Events().Edits
+	for i := range edits {
+		e := &edits[i]
+		sum += fingerprint.Sum(e.Tenant).Then(fingerprint.Sum(e.Floor)).Then(fingerprint.Of(&e.Ops))
 	}
 	w.SetResults(sum)
 }

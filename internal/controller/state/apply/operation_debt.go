@@ -111,10 +111,11 @@ func (w *write) reviewAwaiting(t id.Tenant, first, last id.Version) {
 
 // review ends a VM's conditions if the log shows that it has done as it was last asked. Only logged facts count, so every replica agrees.
 func (w *write) review(target id.VM) {
-	owed, v := w.Debt(target), w.FindVM(target)
+	owed := w.Debt(target)
 	if owed == nil {
 		return
 	}
+	v := w.TenantOrNone(owed.Tenant).VM(target)
 	var paid bool
 	nearlyPaid, awaits := true, owed.Deleted
 	if v == nil {

@@ -11,10 +11,11 @@ import (
 func (w *write) report(reports []model.VMReport) {
 	var crashed []id.VM
 	for _, r := range reports {
-		if !w.ReportChanges(r) {
+		stored := w.FindVM(r.Status.ID)
+		if !w.IsNews(r, stored) {
 			continue
 		}
-		v, phase, signs := *w.FindVM(r.Status.ID), r.Status.Phase, r.Status.Signs
+		v, phase, signs := *stored, r.Status.Phase, r.Status.Signs
 		if signs.Has(vm.AwaitsCensus) { // Whatever waits for its start goes on waiting.
 			v.Heard, v.LastOff = r.Sent, true
 			w.setPhase(v, 0, "", 0)
@@ -29,7 +30,7 @@ func (w *write) report(reports []model.VMReport) {
 		v.Heard, v.HasRun = r.Sent, v.HasRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Paused
 		if v.Held != (model.Size{}) && phase != vm.Ignored { // the former guest has ended
 			v.Held = model.Size{}
-			w.StoreVM(model.Diff[model.VM]{Before: w.FindVM(v.ID), After: new(v)})
+			w.StoreVM(model.Diff[model.VM]{Before: stored, After: new(v)})
 		}
 		w.setPhase(v, phase, model.Shorten(r.Status.Reason, model.MaxReasonLength), signs)
 		if phase == vm.Running || phase == vm.Paused {

@@ -17,11 +17,12 @@ import (
 
 // setPhase bypasses StoreVM, since it changes no name, address, group or size.
 func (w *write) setPhase(v model.VM, phase vm.Phase, reason string, signs vm.Signs) {
+	was := v
 	v.Reported, v.Reason, v.Signs = phase, reason, signs
 	if phase != 0 {
 		v.LastOff = v.IsOff()
 	}
-	w.StorePhase(w.TenantOrNone(v.Tenant).VM(v.ID), &v)
+	w.StorePhase(&was, &v)
 	w.reviewLater(v.ID)
 	if v.NextDisk != 0 {
 		w.toAdvance = append(w.toAdvance, v.Host)

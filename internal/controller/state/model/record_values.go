@@ -35,6 +35,13 @@ func (v Values) Flag(name string, is bool) {
 	}
 }
 
+// Text adds a value, unless it is empty.
+func (v Values) Text(name, text string) {
+	if text != "" {
+		v[name] = text
+	}
+}
+
 func (v Values) date(name string, d Date) {
 	if d != 0 {
 		v[name] = d.String()

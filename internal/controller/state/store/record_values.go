@@ -9,26 +9,29 @@ import (
 )
 
 // ChangedValues lists those that differ, by name.
-func ChangedValues(was, now model.Values) (changed []model.Value) {
-	names := make([]string, 0, 32)
-	for _, side := range [...]model.Values{was, now} {
-		for name := range side {
-			if was[name] != now[name] {
-				names = append(names, name)
-			}
+func ChangedValues(was, now model.Values) []model.Value {
+	changed := make([]model.Value, 0, 8)
+	for name, from := range was {
+		if to := now[name]; to != from {
+			changed = append(changed, model.Value{Name: name, From: from, To: to})
 		}
 	}
-	names = model.SortedSet(names)
-	changed = slices.Grow(changed, len(names))
-	for _, name := range names {
-		changed = append(changed, model.Value{Name: name, From: was[name], To: now[name]})
+	for name, to := range now {
+		if _, had := was[name]; !had && to != "" {
+			changed = append(changed, model.Value{Name: name, To: to})
+		}
 	}
-	return changed
+	slices.SortFunc(changed, func(a, b model.Value) int { return strings.Compare(a.Name, b.Name) })
+	return append([]model.Value(nil), changed...)
 }
 
-// vmValues leaves out what VMFacts has. User data may hold secrets, so only its length is shown.
-func (s *View) vmValues(v *model.VM) model.Values {
-	out := model.Values{"image": v.Image, "zone": v.Zone, "spread_group": v.Spread.Group, "spread_over": v.Spread.Over()}
+// addVMValues leaves out what VMFacts has. User data may hold secrets, so only its length is shown.
+// It adds no empty text, so that most VMs fit in a small map on the caller's stack.
+func (s *View) addVMValues(out model.Values, v *model.VM) {
+	out.Text("image", v.Image)
+	out.Text("zone", v.Zone)
+	out.Text("spread_group", v.Spread.Group)
+	out.Text("spread_over", v.Spread.Over())
 	if h := s.hosts.Get(v.Host); h != nil {
 		out[model.ValueHost] = h.Name
 	}
@@ -38,10 +41,10 @@ func (s *View) vmValues(v *model.VM) model.Values {
 	if v.Snapshot != 0 {
 		out["from_snapshot"] = v.Snapshot.String()
 	}
-	out["disk_transfer"] = v.Transfer.String()
+	out.Text("disk_transfer", v.Transfer.String())
 	v.Rescue.AddValues(out)
 	out.Limits(v.Limits)
-	out["limits_mark"] = v.LimitsMark
+	out.Text("limits_mark", v.LimitsMark)
 	out.Flag(model.ValuePinned, v.Pinned)
 	out.Flag("suspended", v.Suspended)
 	out.Number("cpus", v.Size.CPUs)
@@ -50,37 +53,39 @@ func (s *View) vmValues(v *model.VM) model.Values {
 	for key, value := range v.Labels {
 		out[model.ValueLabel+key] = "=" + value
 	}
-	return out
 }
 
-// wholeVMValues is for a VM that is created or deleted. The keys of one that stays never change, and a DiskChange has what befalls its disk.
-func (s *View) wholeVMValues(v *model.VM) model.Values {
+// addWholeVMValues is for a VM that is created or deleted. The keys of one that stays never change, and a DiskChange has what befalls its disk.
+func (s *View) addWholeVMValues(out model.Values, v *model.VM) {
 	if v == nil {
-		return nil
+		return
 	}
-	out := s.vmValues(v)
-	out["ssh_keys"] = model.Joined(model.Fingerprints(v.SSHKeys))
+	s.addVMValues(out, v)
+	out.Text("ssh_keys", model.Joined(model.Fingerprints(v.SSHKeys)))
 	out.Number("disk_mib", v.DiskMiB)
 	if v.Disk != 0 {
 		out[model.ValueDisk] = v.Disk.String()
 	}
-	return out
 }
 
 // ChangedVMValues also says how a VM that stays came to be stopped or restarted.
 func (s *View) ChangedVMValues(was, now *model.VM) []model.Value {
+	before, values := model.Values{}, model.Values{}
 	if was == nil || now == nil {
-		return ChangedValues(s.wholeVMValues(was), s.wholeVMValues(now))
+		s.addWholeVMValues(before, was)
+		s.addWholeVMValues(values, now)
+		return ChangedValues(before, values)
 	}
 	if onlyGroupsDiffer(*was, now) { // as in most changes of a VM, which would be dear to word only to find nothing
 		return nil
 	}
-	values := s.vmValues(now)
+	s.addVMValues(before, was)
+	s.addVMValues(values, now)
 	values.Flag(model.ValueForce, now.Force && now.Boot != was.Boot)
 	if now.Stopped && !was.Stopped && s.OffByCrash(now) {
 		values[model.ValueCrash] = strings.TrimSuffix("it crashed: "+now.Reason, ": ")
 	}
-	return ChangedValues(s.vmValues(was), values)
+	return ChangedValues(before, values)
 }
 
 // onlyGroupsDiffer compares memory, so it may miss that two copies of a text or list are equal.

@@ -20,9 +20,11 @@ func (s *View) IsOvertaken(from id.Host, sent, last model.Sent) bool {
 
 // ReportChanges reports whether applying the report would change anything. A host
 // speaks only for its own VMs, and only of the disk and the boot that it was last told of.
-func (s *View) ReportChanges(r model.VMReport) bool {
+func (s *View) ReportChanges(r model.VMReport) bool { return s.IsNews(r, s.FindVM(r.Status.ID)) }
+
+// IsNews is ReportChanges for a caller who has read the report's VM, which may be nil.
+func (s *View) IsNews(r model.VMReport, v *model.VM) bool {
 	status := r.Status
-	v := s.FindVM(status.ID)
 	switch {
 	case v == nil || v.Host != r.Host || v.Boot != status.Boot || !status.Instance.Fits(v.Instance()) || s.IsOvertaken(r.Host, r.Sent, v.Heard):
 		return false
