@@ -51,6 +51,6 @@ func replayCommand() *cobra.Command {
 	flags.DurationVar(&o.From, "from", 10*time.Second, "how much of the log only warms the replica up")
 	flags.DurationVar(&o.To, "to", 20*time.Second, "where the log ends")
 	flags.StringVar(&o.Dir, "dir", filepath.Join(os.TempDir(), "palisade-replay"), "the `FOLDER` that keeps each recording for the next replay")
-	flags.StringVar(&o.Profile, "profile", "", "a `FOLDER` for profiles of the measured commands and of the heap")
+	flags.StringVar(&o.Profile, "profile", "", "a `FOLDER` for profiles of all that is timed, and of the heap")
 	return cmd
 }

@@ -1,11 +1,13 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"runtime/pprof"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,10 +50,15 @@ type Cost struct {
 
 func (c Cost) String() string { return fmt.Sprintf("%.2f s of CPU in %.2f s", c.CPUSeconds, c.Seconds) }
 
-func costOf(work func()) Cost {
+// costOf also profiles the work, if it is given a folder.
+func costOf(dir, name string, work func() error) (Cost, error) {
+	if err := profile(dir, name, pprof.StartCPUProfile); err != nil {
+		return Cost{}, err
+	}
+	defer pprof.StopCPUProfile()
 	began, cpu := time.Now(), clockTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-	work()
-	return Cost{(clockTime(unix.CLOCK_PROCESS_CPUTIME_ID) - cpu).Seconds(), time.Since(began).Seconds()}
+	err := work()
+	return Cost{(clockTime(unix.CLOCK_PROCESS_CPUTIME_ID) - cpu).Seconds(), time.Since(began).Seconds()}, err
 }
 
 func threadTime() time.Duration { return clockTime(unix.CLOCK_THREAD_CPUTIME_ID) }
@@ -82,17 +89,18 @@ func (c *byteCount) Write(b []byte) (int, error) {
 }
 
 // measureRest measures what a controller does beside applying.
-func (f *Figures) measureRest(r *replica.Replica) (err error) {
+func (f *Figures) measureRest(r *replica.Replica, profiles string) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	runtime.GC()
-	f.Collection = costOf(runtime.GC)
+	var errs [3]error
+	f.Collection, errs[0] = costOf(profiles, "collection", func() error { runtime.GC(); return nil })
 	f.HeapMB, f.Objects = readPair("/gc/heap/live:bytes", "/gc/heap/objects:objects")
 	f.HeapMB /= 1e6
-	f.Fingerprint = costOf(func() { r.State().Fingerprint() })
+	f.Fingerprint, errs[1] = costOf(profiles, "fingerprint", func() error { r.State().Fingerprint(); return nil })
 	var size byteCount
-	f.Snapshot = costOf(func() { err = r.Snapshot()(&size) })
+	f.Snapshot, errs[2] = costOf(profiles, "snapshot", func() error { return r.Snapshot()(&size) })
 	f.SnapshotMB, f.Contents = float64(size)/1e6, contents(r.State())
-	return err
+	return errors.Join(errs[:]...)
 }
 
 func contents(s *state.State) (sum fingerprint.Sum) {

@@ -27,7 +27,7 @@ type Options struct {
 	Dir string
 	// The log up to From only warms the replica up. From there it is measured, up to To.
 	From, To time.Duration
-	// Profile, unless empty, is a folder for a profile of the measured part's CPU, and one of the heap afterwards.
+	// Profile, unless empty, is a folder for profiles of all that is timed, and of the heap afterwards.
 	Profile string
 	// Progress is told what takes long.
 	Progress io.Writer
@@ -74,13 +74,13 @@ func play(from files, heap hugepages.Heap, o Options) (*Figures, error) {
 	runtime.GC()
 	heap.Populate(0, heap.Size())
 	f, r := new(Figures), newReplica()
-	if f.Load = costOf(func() { err = restore(r, from.snapshot) }); err != nil {
+	if f.Load, err = costOf(o.Profile, "load", func() error { return restore(r, from.snapshot) }); err != nil {
 		return nil, err
 	}
 	if err := f.apply(r, log, o); err != nil {
 		return nil, err
 	}
-	if err := f.measureRest(r); err != nil {
+	if err := f.measureRest(r, o.Profile); err != nil {
 		return nil, err
 	}
 	defer runtime.KeepAlive(r)
