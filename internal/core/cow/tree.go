@@ -3,6 +3,7 @@ package cow
 import (
 	"bytes"
 	"iter"
+	"runtime"
 	"unsafe"
 )
 
@@ -66,22 +67,27 @@ func (t Tree) All() iter.Seq2[[]byte, []byte] { return t.Scan(nil, nil) }
 
 // Scan is All for the keys that have a prefix, from the first that is not below another key.
 func (t Tree) Scan(prefix, from []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		start := from
-		if bytes.Compare(start, prefix) < 0 {
-			start = prefix
-		}
-		if t.root != nil {
-			t.scan(prefix, start, yield)
-		}
-	}
+	return func(yield func(key, value []byte) bool) { t.ScanWhile(prefix, from, yield) }
 }
 
-func (t Tree) scan(prefix, from []byte, yield func(key, value []byte) bool) bool {
+// ScanWhile is Scan with no allocation. It reports whether visit has always returned true.
+func (t Tree) ScanWhile(prefix, from []byte, visit func(key, value []byte) bool) bool {
+	if bytes.Compare(from, prefix) < 0 {
+		from = prefix
+	}
+	stopped := false
+	if t.root != nil {
+		t.scan(prefix, from, visit, &stopped)
+	}
+	return !stopped
+}
+
+// scan reports whether there may be more to yield.
+func (t Tree) scan(prefix, from []byte, yield func(key, value []byte) bool, stopped *bool) bool {
 	if t.height > 0 {
 		b := (*branch)(t.root)
 		for _, child := range b.children[b.childFor(seek(from)):b.bounds.count] {
-			if !(Tree{child, t.height - 1}).scan(prefix, from, yield) {
+			if !(Tree{child, t.height - 1}).scan(prefix, from, yield, stopped) {
 				return false
 			}
 			from = nil
@@ -91,9 +97,15 @@ func (t Tree) scan(prefix, from []byte, yield func(key, value []byte) bool) bool
 	p, i := (*page)(t.root), 0
 	if len(from) > 0 {
 		i, _ = p.search(seek(from))
+	} else {
+		runtime.KeepAlive(p.touch()) // so that the misses of its lines overlap
 	}
 	for ; i < int(p.count); i++ {
-		if key := p.key(i); !bytes.HasPrefix(key, prefix) || !yield(key, p.value(i)) {
+		key := p.key(i)
+		if !bytes.HasPrefix(key, prefix) {
+			return false
+		}
+		if *stopped = !yield(key, p.value(i)); *stopped {
 			return false
 		}
 	}

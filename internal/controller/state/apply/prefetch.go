@@ -20,6 +20,8 @@ type prefetcher struct {
 	edits    []editAhead
 	places   []rollout.Place
 	reported []store.Wanted
+	creates  []id.Tenant
+	nextVM   uint64
 	pages    store.Lookahead
 	sum      int // keeps the compiler from dropping the reads
 }
@@ -101,9 +103,11 @@ func (p *prefetcher) readEdits(s *store.View) {
 			p.edits = append(p.edits, editAhead{&c.Change.Edits[i], c.tenant})
 		}
 	}
+	p.nextVM, p.creates = s.Issued().VMs, p.creates[:0]
 	for _, e := range p.edits {
 		p.askForRecords(s, e)
 	}
+	p.askForAddresses(s)
 	p.pages.Read()
 	for _, e := range p.edits {
 		p.followVM(s, e)
@@ -128,9 +132,28 @@ func (p *prefetcher) askForRecords(s *store.View, e editAhead) {
 		p.pages.VM(t, e.DeleteVM.ID)
 		p.pages.Owner(s, e.DeleteVM.ID)
 	case e.CreateVM != nil:
+		v := change.Issue(s, &p.nextVM, id.VMBits, func(id.VM) bool { return false }) // if no create is refused, or makes several
+		p.creates = append(p.creates, t.ID)
+		p.pages.VM(t, v)
+		p.pages.Owner(s, v)
 		p.pages.VMName(t, e.CreateVM.Name)
 		for _, g := range e.CreateVM.Groups {
-			p.pages.Member(t, g.ID, 0)
+			p.pages.Member(t, g.ID, v)
+		}
+	}
+}
+
+// askForAddresses asks for those that new VMs will probably get.
+func (p *prefetcher) askForAddresses(s *store.View) {
+	creates := p.creates
+	if len(creates) == 0 {
+		return
+	}
+	for a := range s.FreeAddrs() {
+		p.pages.Holder(s, creates[0], a)
+		p.places = append(p.places, rollout.Place{Tenant: creates[0], Addr: a})
+		if creates = creates[1:]; len(creates) == 0 {
+			return
 		}
 	}
 }
@@ -154,11 +177,10 @@ func (p *prefetcher) followVM(s *store.View, e editAhead) {
 		v := t.PackedVM(e.DeleteVM.ID)
 		p.places = append(p.places, rollout.Place{Tenant: t.ID, Addr: v.Addr()})
 		p.pages.Holder(s, t.ID, v.Addr())
+		p.pages.Resident(s.HostEntry(v.Host()), e.DeleteVM.ID)
 		p.pages.VMName(t, v.Name())
 		for _, g := range v.Groups() {
 			p.pages.Member(t, g, e.DeleteVM.ID)
 		}
-	case e.CreateVM != nil:
-		p.places = append(p.places, rollout.Place{Tenant: t.ID})
 	}
 }

@@ -56,7 +56,7 @@ func (w *write) once(c *Command, repeated, barred *model.Error) *model.Error {
 		if owner == id.Fleet { // by the time of a replay, the name in an operator's request may be another tenant's
 			w.result.Tenant = cmp.Or(w.result.Tenant, c.tenant())
 		}
-		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(model.Marshal(&w.result.Made))
+		fresh.Applied, fresh.Answer = w.result.Version, receipt.AnswerOf(&w.result.Made)
 	}
 	w.keep(owner, &fresh)
 	if undated {

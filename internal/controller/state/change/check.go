@@ -114,7 +114,10 @@ func (ed *Editor) checkQuotas() *model.Error {
 			check(len(diff.Before.GroupsOrNone()), len(v.Groups), quotas.GroupsPerVM, "VM", v.Name, "groups")
 		}
 	}
-	gained := ed.memberChanges()
+	var gained map[id.Group]int
+	if now.VMs > quotas.MembersPerGroup { // or no group can have too many
+		gained = ed.memberChanges()
+	}
 	maps.DeleteFunc(gained, func(g id.Group, by int) bool { return by <= 0 || ed.Tenant.MemberCount(g)+by <= quotas.MembersPerGroup })
 	if len(gained) > 0 {
 		g := ed.group(slices.Min(slices.Collect(maps.Keys(gained))))

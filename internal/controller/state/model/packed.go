@@ -2,7 +2,7 @@ package model
 
 import "encoding/binary"
 
-//go:generate go run github.com/palisade-cloud/palisade/internal/lab/packgen VM Group
+//go:generate go run github.com/palisade-cloud/palisade/internal/lab/packgen VM Group Made
 
 // Receipts and requests are packed by hand: their fields in a fixed order, with no tags.
 // That is several times faster than CBOR, and makes no garbage. Each pack method serves for both

@@ -11,6 +11,7 @@ import (
 func TestPagesKeepEveryField(t *testing.T) {
 	testPages[VM](t)
 	testPages[Group](t)
+	testPages[Made](t)
 }
 
 func testPages[T any, P interface {

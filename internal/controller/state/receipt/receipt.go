@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/palisade-cloud/palisade/internal/core/pack"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -18,7 +20,7 @@ type Receipt struct {
 	Key     [16]byte        // a hash of the key and its scope
 	Digest  uint64          // of what was asked
 	Applied id.Version      // 0 for a refusal
-	Answer  cbor.ByteString // a Made or an Error, encoded, which is a fraction of the size; empty for a Made that is lost
+	Answer  cbor.ByteString // a packed Made, or an Error as CBOR; empty for a Made that is lost
 }
 
 // ScopedKey lets a tenant's tokens share their keys, as do the operators', so that a retry survives a change of token.
@@ -43,7 +45,8 @@ func (r Receipt) Replay(result *model.Result) *model.Error {
 	if r.Answer == "" {
 		return model.Refuse(model.CodeAlreadyApplied, "", "an earlier attempt was applied, and what it made is no longer known")
 	}
-	r.Decode(&result.Made)
+	made := &result.Made
+	made.Unpack(new(pack.NewReader([]byte(r.Answer))))
 	return nil
 }
 
@@ -51,4 +54,9 @@ func (r Receipt) Decode(into any) {
 	if err := model.Decoding.Unmarshal([]byte(r.Answer), into); err != nil {
 		panic(err) // once wrote it, and snapshots have checksums
 	}
+}
+
+// AnswerOf is the Answer of a command that was applied.
+func AnswerOf(made *model.Made) cbor.ByteString {
+	return cbor.ByteString(made.AppendPacked(make([]byte, 0, 64)))
 }

@@ -111,7 +111,7 @@ func (l *loader) take(p *part) error {
 
 func (l *loader) takeHeader(h *header) error {
 	if h.Layout != model.PackedLayout {
-		return errors.New("its groups and VMs were packed by a build with other fields")
+		return errors.New("its groups, VMs and answers were packed by a build with other fields")
 	}
 	ledger, receipts := slices.Concat(l.ledger...), l.receipts
 	l.header, l.ledger, l.receipts = h, nil, nil

@@ -138,7 +138,7 @@ func (r *receiptRecord) receipt() receipt.Receipt {
 	if r.Refusal != nil {
 		stored.Answer = cbor.ByteString(model.Marshal(r.Refusal))
 	} else if r.Made != nil {
-		stored.Answer = cbor.ByteString(model.Marshal(r.Made))
+		stored.Answer = receipt.AnswerOf(r.Made)
 	}
 	return stored
 }

@@ -45,7 +45,7 @@ type part struct {
 
 type header struct {
 	Revision revision.Number `cbor:"1014,keyasint,omitempty"`
-	// Layout is that of the packed groups and VMs.
+	// Layout is that of the packed groups, VMs and answers.
 	Layout       uint32            `cbor:"1200,keyasint,omitempty"`
 	Results      fingerprint.Sum   `cbor:"900,keyasint,omitempty"`
 	Fingerprints []fingerprint.Sum `cbor:"901,keyasint,omitempty"`

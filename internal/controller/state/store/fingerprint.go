@@ -62,10 +62,9 @@ func sumOf[T any](records iter.Seq[T], of func(T) fingerprint.Sum) (sum fingerpr
 
 // sumOfPages covers the bytes of one kind of record, whatever pages they are in. A load unpacks each and packs it again, so this shows what that has lost.
 func (s *View) sumOfPages(kind byte) (sum fingerprint.Sum) {
-	for t := range s.tenants.Values() {
-		for record := range t.packed(kind) {
-			sum += fingerprint.Sum(xxhash.Sum64(record))
-		}
-	}
+	eachPacked(slices.Collect(s.tenants.Values()), kind, func(record []byte) bool {
+		sum += fingerprint.Sum(xxhash.Sum64(record))
+		return true
+	})
 	return sum
 }

@@ -83,18 +83,14 @@ func (k *kind[T]) Parts(s *View) iter.Seq[[]byte] {
 func (s *View) partsOfPages(kind byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var part []byte
-		for _, t := range s.AllTenants() {
-			for record := range t.packed(kind) {
-				if part = append(part, record...); len(part) < BytesPerPart {
-					continue
-				}
-				if !yield(part) {
-					return
-				}
-				part = part[:0]
+		more := true
+		eachPacked(s.AllTenants(), kind, func(record []byte) bool {
+			if part = append(part, record...); len(part) >= BytesPerPart {
+				more, part = yield(part), part[:0]
 			}
-		}
-		if len(part) > 0 {
+			return more
+		})
+		if more && len(part) > 0 {
 			yield(part)
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -43,6 +44,9 @@ var Kinds = []Kind{
 		put: func(s *Txn, t *model.Tenant) {
 			t.Usage.DiskMiB = s.replacedMiB(t.ID)
 			s.StoreTenant(*t)
+		},
+		sum: func(s *View) fingerprint.Sum {
+			return sumOf(s.tenants.Values(), func(t *TenantEntry) fingerprint.Sum { return fingerprint.Of(&t.Tenant) })
 		},
 	},
 	&kind[model.DiskSnapshot]{
@@ -96,7 +100,14 @@ func (s *View) checkTenant(record fmt.Stringer, t id.Tenant) error {
 }
 
 func (s *View) allBlocks() (blocks []*model.Block) {
-	for _, t := range s.AllTenants() {
+	var owners []*TenantEntry
+	for t := range s.tenants.Values() {
+		if t.blocks.Len() > 0 {
+			owners = append(owners, t)
+		}
+	}
+	slices.SortFunc(owners, func(a, b *TenantEntry) int { return cmp.Compare(a.ID, b.ID) })
+	for _, t := range owners {
 		blocks = slices.AppendSeq(blocks, t.Blocks())
 	}
 	return blocks

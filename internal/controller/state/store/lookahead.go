@@ -18,6 +18,9 @@ type Lookahead struct {
 	sum    int // keeps the compiler from dropping the reads
 }
 
+// atOnce is about as many look-ups as can overlap.
+const atOnce = 32
+
 func (l *Lookahead) add(t cow.Tree, k key) {
 	l.keys = append(l.keys, k...)
 	l.probes = append(l.probes, cow.Probe{Tree: t, Key: l.keys[len(l.keys)-len(k):]})
@@ -33,10 +36,18 @@ func (l *Lookahead) Referrer(t *TenantEntry, peer, g id.Group) {
 	l.add(t.pages, newKey().use(peer, useReferrer).group(g))
 }
 
-// Member asks for a VM's place in a group, and for the group's name.
+// Member asks for a VM's place in a group, and for the group's name and count of members.
 func (l *Lookahead) Member(t *TenantEntry, g id.Group, v id.VM) {
 	l.Group(t, g)
+	l.add(t.pages, newKey().use(g, useCount))
 	l.add(t.pages, newKey().use(g, useMember).vm(v))
+}
+
+// Resident asks for a VM's place on a host, which may be nil.
+func (l *Lookahead) Resident(h *HostEntry, v id.VM) {
+	if h != nil {
+		l.add(h.residents, newKey().vm(v))
+	}
 }
 
 // VM asks for a VM's record.
@@ -74,7 +85,6 @@ type Wanted struct {
 
 // ReadVMs gives use each of some VMs, as nil if it does not exist. It is several times quicker than a look-up for each.
 func (l *Lookahead) ReadVMs(s *View, wanted []Wanted, use func(*Wanted, model.PackedVM)) {
-	const atOnce = 32
 	for some := range slices.Chunk(wanted, atOnce) {
 		for _, w := range some {
 			if w.Tenant == 0 {
@@ -126,4 +136,21 @@ func EachTenant[T any](s *View, items []T, key func(*T) id.Tenant, use func(*T, 
 // Peek reads fields that lie about a cache line apart. The result means nothing, but the caller must use it.
 func (t *TenantEntry) Peek() int {
 	return int(t.ID) + t.Quotas.Rules + t.Usage.Rules + t.floating.Len() + len(t.Quarantines) + len(t.groupRenames.list)
+}
+
+// eachPacked yields the records of one kind in some tenants, in order. Most have only a page or two, so their misses are overlapped.
+func eachPacked(tenants []*TenantEntry, kind byte, yield func([]byte) bool) {
+	var l Lookahead
+	prefix := []byte{kind}
+	for some := range slices.Chunk(tenants, atOnce) {
+		for _, t := range some {
+			l.add(t.pages, prefix)
+		}
+		l.Read()
+		for _, t := range some {
+			if !t.pages.ScanWhile(prefix, nil, func(_, record []byte) bool { return yield(record) }) {
+				return
+			}
+		}
+	}
 }

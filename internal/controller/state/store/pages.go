@@ -139,14 +139,3 @@ func (s VMSet) From(first id.VM) iter.Seq2[id.VM, struct{}] {
 
 // Has reports whether a VM is in the set.
 func (s VMSet) Has(v id.VM) bool { return s.pages.Get(append(newKey(), s.prefix...).vm(v)) != nil }
-
-// packed yields the tenant's records of one kind, by id.
-func (t *TenantEntry) packed(kind byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for _, record := range t.pages.Scan([]byte{kind}, nil) {
-			if !yield(record) {
-				return
-			}
-		}
-	}
-}

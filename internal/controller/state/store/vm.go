@@ -68,14 +68,13 @@ func (s *View) CheckConsole(t *model.Token, tenant id.Tenant, target id.VM) *mod
 
 // LostConsoles returns the commands that end the sessions of a controller's other runs. It looks at every VM.
 func (s *View) LostConsoles(controller string, run uint64) (ends []*model.CloseConsole) {
-	for t := range s.tenants.Values() {
-		for packed := range t.packed(keyVM) {
-			if c := model.PackedVM(packed).Console(); c != nil && c.Relay.Controller == controller && c.Relay.Run != run {
-				v := unpackVM(packed, nil)
-				ends = append(ends, &model.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: c.Opened, Why: "it ended when its controller stopped, which has now started again"})
-			}
+	eachPacked(s.AllTenants(), keyVM, func(packed []byte) bool {
+		if c := model.PackedVM(packed).Console(); c != nil && c.Relay.Controller == controller && c.Relay.Run != run {
+			v := unpackVM(packed, nil)
+			ends = append(ends, &model.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: c.Opened, Why: "it ended when its controller stopped, which has now started again"})
 		}
-	}
+		return true
+	})
 	return ends
 }
 
