@@ -27,7 +27,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One cluster clock](decisions/cluster-clock.md)
 - [A cold return](decisions/cold-return.md)
 - [Keeping the collector out of the applier's way](decisions/collections.md)
-- [A small tree of our own beneath the sorted containers](decisions/sorted-containers.md)
 - [A trail with every effect](decisions/complete-trail.md)
 - [A console that acts](decisions/console-that-acts.md)
 - [One owner for each name under .internal](decisions/delegated-zones.md)
@@ -78,6 +77,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Public addresses](decisions/public-addresses.md)
 - [One way to pull](decisions/pulls.md)
 - [Quarantine](decisions/quarantine.md)
+- [A verdict on a region, on one machine](decisions/region-on-one-machine.md)
 - [Renewing guests in place](decisions/renewal.md)
 - [A result counts once most voters have repeated it](decisions/repeated-results.md)
 - [How replicas check their state](decisions/replica-checks.md) (partly superseded)
@@ -101,6 +101,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Finding a host that is slow](decisions/slow-hosts.md)
 - [The snapshots' keys](decisions/snapshot-keys.md)
 - [Readers get frozen copies of the state](decisions/snapshots.md) (partly superseded)
+- [A small tree of our own beneath the sorted containers](decisions/sorted-containers.md)
 - [The state machine](decisions/state-machine.md) (partly superseded)
 - [The store is sealed](decisions/store-seal.md)
 - [The store](decisions/store.md)
