@@ -64,7 +64,8 @@ The transport's headers are never indexed, which a real client's are. Its effect
 ## The checker
 
 Each late change and dropped packet walked all the sheds of its tenant, and for each shed all faults. Every lease that a stall explains is one more fault. Sheds, faults and stalls are now indexed once, the search for a wait's excuse stops once it has one, and one tenant's waits and reads use all cores.
-On the record of a collapse with 16,790 violations, the old and new checkers gave the same result, byte for byte. A region's 575,000 changes and 3 million probes take 8 s.
+On the record of a collapse with 16,790 violations, the old and new checkers gave the same result, byte for byte. With 3,000 more sheds and 600 more faults in it, the new one took 2.4 s, and the old was stopped after 15 minutes.
+A region's 575,000 changes and 3 million probes take 8 s.
 
 ## The other mends
 
