@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // waiters are the clients that wait for something to be true of a tenant. One goroutine tests them on the newest frozen
@@ -50,6 +51,8 @@ type waiter struct {
 	from id.Version
 	done func(*state.State) bool
 	met  chan struct{}
+	// advanced, unless nil, brings an advance that may confirm the change from.
+	advanced <-chan rollout.Advance
 }
 
 // Await returns once done holds. It tests it now, and after each run of commands that touches the tenant.
@@ -59,13 +62,19 @@ func (c *controller) Await(ctx context.Context, tenant id.Tenant, done func(*sta
 
 // AwaitEnforced returns once a write to the tenant is in force on every host.
 func (c *controller) AwaitEnforced(ctx context.Context, tenant id.Tenant, v id.Version) error {
-	return c.enforcing.await(ctx, tenant, &waiter{from: v, done: func(s *state.State) bool {
+	w := &waiter{from: v, done: func(s *state.State) bool {
 		enforced := s.Enforced(tenant, v)
 		if !enforced && s.Ledger().Floor(tenant) >= v {
 			frame.NoteFloor(ctx)
 		}
 		return enforced
-	}})
+	}}
+	if frame.ReadsNoMore(ctx) {
+		var remove func()
+		w.advanced, remove = c.advancing.add(rollout.Mark{Tenant: tenant, Version: v})
+		defer remove()
+	}
+	return c.enforcing.await(ctx, tenant, w)
 }
 
 func (ws *waiters) await(ctx context.Context, tenant id.Tenant, w *waiter) error {
@@ -74,12 +83,19 @@ func (ws *waiters) await(ctx context.Context, tenant id.Tenant, w *waiter) error
 	if tested := ws.state(); w.done(tested) || !ws.enlist(tenant, w, tested) {
 		return nil
 	}
-	select {
-	case <-w.met:
-		return nil
-	case <-ctx.Done():
-		ws.remove(tenant, w)
-		return ctx.Err()
+	for {
+		select {
+		case <-w.met:
+			return nil
+		case a := <-w.advanced:
+			if ws.state().Confirms(a, w.from) {
+				ws.remove(tenant, w)
+				return nil
+			}
+		case <-ctx.Done():
+			ws.remove(tenant, w)
+			return ctx.Err()
+		}
 	}
 }
 

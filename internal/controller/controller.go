@@ -88,6 +88,7 @@ type controller struct {
 	submissions submissions
 	// Changes that wait to be enforced are apart, so that no other kind of wait delays their answers.
 	enforcing, watching *waiters
+	advancing           advanceWaiters
 	overviews           *share.Batch[rollout.Overview]
 	calls               calls
 	keyRequests         keyRequests
@@ -158,6 +159,7 @@ func newController(cfg Config) (*controller, error) {
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, Present: c.Present,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() }, Sample: c.offerSample,
+		Advanced: c.advancing.tell,
 	})
 	c.puller = newPuller(c.replica)
 	c.enforcing, c.watching, c.overviews = newWaiters(c.replica.State), newWaiters(c.replica.State), c.newOverviews()

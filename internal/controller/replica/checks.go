@@ -116,6 +116,19 @@ func (r *Replica) Diverge(why string) *Divergence {
 	return r.Diverged()
 }
 
+// tellAdvanced follows each command.
+func (r *Replica) tellAdvanced(c *state.Command, result *state.Result) {
+	if r.cfg.Advanced == nil || c.Rollout == nil {
+		return
+	}
+	marks := result.Outcome.Enforced // in the order of the advances
+	for _, a := range c.Rollout.Advances {
+		for ; len(marks) > 0 && marks[0].Tenant == a.Tenant; marks = marks[1:] {
+			r.cfg.Advanced(a, marks[0].Version)
+		}
+	}
+}
+
 // noteResults follows each command, and each snapshot that is loaded.
 func (r *Replica) noteResults() {
 	r.checks.own = append(r.checks.own, core.Check{At: uint64(r.state.Ledger().Version()), Sum: uint64(r.state.Results())})

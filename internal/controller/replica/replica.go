@@ -41,6 +41,9 @@ type Config struct {
 	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
 	// Present, unless nil, tells the time that goes with each grant.
 	Present func() state.Present
+	// Advanced, unless nil, is told of each change that a committed advance seems to confirm, before those results count.
+	// State.Confirms must bear it out.
+	Advanced func(rollout.Advance, id.Version)
 	// Sample, unless nil, is given a frozen state about once in SampleEvery while commands come. All replicas pick the same versions.
 	Sample func(*state.State)
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
@@ -198,6 +201,7 @@ func (r *Replica) run(now time.Time, commands []*state.Command, encoded [][]byte
 		epoch, served, reloadAt := ledger.Epoch(), ledger.Serves(), ledger.ReloadAt()
 		result := r.state.Apply(c)
 		run.results = append(run.results, Applied{c.Request, result, r.state.CostOf(c), len(encoded[i])})
+		r.tellAdvanced(c, &result)
 		did.add(c, &run.results[i].Result, ledger.Events())
 		if r.publisher.feed.recordHosts(ledger) {
 			did.directoryBacklog = true

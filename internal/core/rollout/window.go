@@ -282,6 +282,17 @@ func (l *Ledger) Enforced(t id.Tenant, v id.Version) bool {
 	return v <= l.version && !pending
 }
 
+// Confirms reports whether a change that a frozen ledger has yet to confirm is Enforced once any later command has had an advance.
+func (l *Ledger) Confirms(a Advance, v id.Version) bool {
+	switch p := l.published.window(a.Tenant).find(v); {
+	case p == nil || l.held:
+		return false
+	case p.Effect.Grants:
+		return p.FloorAt != 0 && p.FloorAt <= a.Opened
+	}
+	return v <= a.Cleared
+}
+
 func (l *Ledger) unconfirmed(t id.Tenant) []id.Version {
 	if l.frozen {
 		return cmp.Or(l.published.rolling.Get(t), &noWindow).unconfirmed

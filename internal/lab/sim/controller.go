@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
@@ -41,6 +42,8 @@ type controller struct {
 	stepping, syncing bool
 	halted            bool
 	lanes             []lane
+	// confirmed is the last change that it could have answered from an advance.
+	confirmed id.Version
 }
 
 const (
@@ -69,8 +72,9 @@ func (c *controller) start() {
 		Self: replica.Peer(c.id), Salt: salt, WantStep: c.wantStep, WantTurn: c.wantTurn,
 		Lanes: w.lanes, RacksPerDeal: 1, EditionsPerTurn: w.editionsPerTurn,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
-		Present: func() state.Present { return state.Present{Time: state.TimeOf(w.timeOfDay()), Guessed: w.clockStopped} },
-		Behind:  func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
+		Present:  func() state.Present { return state.Present{Time: state.TimeOf(w.timeOfDay()), Guessed: w.clockStopped} },
+		Advanced: c.advanced,
+		Behind:   func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
 		Pulled: func(now time.Time, from policy.Endpoint, relay id.Host, b []byte) bool {
 			return c.puller.server.Receive(now, from, relay, b)
 		},
@@ -265,6 +269,20 @@ func (c *controller) Apply(commands [][]byte) {
 		c.w.committed(c, before+i, command)
 	}
 	c.w.must(c.replica.Run(c.clock(), c.asRead(commands)))
+}
+
+// advanced holds a controller to answering from an advance only what the log's true results bear out.
+// It tries the advance on all of the tenant's unconfirmed changes, as if the applier had got its results wrong.
+func (c *controller) advanced(a rollout.Advance, v id.Version) {
+	shown := c.replica.State()
+	for other := shown.Ledger().Oldest(a.Tenant); other <= shown.Ledger().Version(); other++ {
+		if shown.Confirms(a, other) && !c.w.truth.Enforced(a.Tenant, other) {
+			c.w.fail(TrueResults, "%s would call version %d enforced on the strength of %+v", c.name, other, a)
+		}
+	}
+	if shown.Confirms(a, v) {
+		c.confirmed = v
+	}
 }
 
 // Checks implements core.Checker.

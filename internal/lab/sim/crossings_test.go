@@ -26,7 +26,7 @@ func (w *world) crossings(d draft) int {
 			return false
 		}
 		s, v := w.via.replica.State(), id.Version(w.rec.Changes[before].Version)
-		return s.Enforced(t.id, v) && len(s.Operation(t.id, v).Open) == 0
+		return (s.Enforced(t.id, v) || w.via.confirmed == v) && len(s.Operation(t.id, v).Open) == 0
 	}
 	for !done() && !w.halted && w.now.Sub(began) < 2*time.Second {
 		w.pass(time.Millisecond)
@@ -80,10 +80,10 @@ func TestTheCrossingsThatAChangeTakes(t *testing.T) {
 		betweenZones bool
 		want         string
 	}{
-		{3, false, "[[12 20 12] [12 20 12]]"},
-		{5, false, "[[14 23 14] [13 22 13]]"},
-		{3, true, "[[8 12 8] [8 12 8]]"},
-		{5, true, "[[8 12 8] [8 12 8]]"},
+		{3, false, "[[12 20 12] [10 18 12]]"},
+		{5, false, "[[13 22 14] [11 20 13]]"},
+		{3, true, "[[8 12 8] [6 10 8]]"},
+		{5, true, "[[8 12 8] [6 10 8]]"},
 	} {
 		t.Run(fmt.Sprint(test.voters, " voters, only between zones: ", test.betweenZones), func(t *testing.T) {
 			shape := func(w *world) {

@@ -28,6 +28,8 @@ type Caller struct {
 	Unread  time.Duration // from when its first bytes reached this machine until Began
 	Queued  time.Duration // for the log
 	reached milestones
+	// readsNoMore says that once its change is enforced, the request answers without another look at the state.
+	readsNoMore bool
 
 	Epoch   id.Epoch
 	version id.Version // that dates the answer

@@ -79,6 +79,7 @@ func (s *Server) Commit(ctx context.Context, w Waiting, cmd *state.Command,
 	c.reached.committed = time.Now()
 	g, results := describe(&result)
 	g.Version, g.plain = result.Version, !result.WaitsForVMs && !result.Replayed
+	c.readsNoMore = g.plain && cmd.Change != nil
 	g.OfVMs = result.WaitsForVMs || len(result.VMs)+len(result.Handled) > 0
 
 	if !result.Replayed {
@@ -104,6 +105,12 @@ func (s *Server) attend(ctx context.Context, c *Caller, g *Goal, results []clien
 		return s.report(c, g, results, waits)
 	}
 	return out, err
+}
+
+// ReadsNoMore reports whether Backend.AwaitEnforced may return before the newest state shows the change as enforced.
+func ReadsNoMore(ctx context.Context) bool {
+	c, ok := ctx.Value(CallerKey{}).(*Caller)
+	return ok && c.readsNoMore
 }
 
 // timeUnattended times a change that no request is left to wait for. Leaving

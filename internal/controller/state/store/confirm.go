@@ -23,6 +23,12 @@ func (s *View) Enforced(t id.Tenant, v id.Version) bool {
 	return !s.ledger.Held() && s.RolledOut(t, v) && (v > restored || s.RolledOut(t, restored))
 }
 
+// Confirms reports whether a write is Enforced in every state that follows this frozen one by an advance, among any other commands.
+func (s *View) Confirms(a rollout.Advance, v id.Version) bool {
+	_, follows := slices.BinarySearch(s.followers.Get(a.Tenant), v)
+	return !follows && v > s.ledger.RestoredAt() && s.ledger.Confirms(a, v)
+}
+
 // Settled reports whether all of a tenant's writes are Enforced.
 func (s *View) Settled(t id.Tenant) bool {
 	return !s.ledger.Held() && s.ledger.Oldest(t) == id.Forever
