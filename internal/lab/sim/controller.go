@@ -276,7 +276,7 @@ func (c *controller) Apply(commands [][]byte) {
 func (c *controller) advanced(a rollout.Advance, v id.Version) {
 	shown := c.replica.State()
 	for other := shown.Ledger().Oldest(a.Tenant); other <= shown.Ledger().Version(); other++ {
-		if shown.Confirms(a, other) && !c.w.truth.Enforced(a.Tenant, other) {
+		if shown.Confirms(a, other) && !c.w.truth.passed[rollout.Mark{Tenant: a.Tenant, Version: other}] {
 			c.w.fail(TrueResults, "%s would call version %d enforced on the strength of %+v", c.name, other, a)
 		}
 	}

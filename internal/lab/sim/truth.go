@@ -21,6 +21,8 @@ import (
 // No client could be answered or see a confirmation sooner, so a record stamped
 // from here holds the product to the tightest times.
 type truth struct {
+	// passed has the changes that an advance has confirmed. A later restore takes none back.
+	passed map[rollout.Mark]bool
 	*state.Live
 	log      [][]byte
 	results  []fingerprint.Sum // the running hash after each command
@@ -87,6 +89,12 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	result := t.Apply(c)
 	t.results = append(t.results, t.Results())
 	t.recordDirectory()
+	if t.passed == nil {
+		t.passed = map[rollout.Mark]bool{}
+	}
+	for _, mark := range result.Outcome.Enforced {
+		t.passed[mark] = t.Enforced(mark.Tenant, mark.Version)
+	}
 	if r := c.Rollout; r != nil && r.Join != nil && t.Ledger().Events().Fleet {
 		w.hostByID(r.Join.Host).movedAt = w.now
 	}
