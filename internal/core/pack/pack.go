@@ -31,18 +31,15 @@ type Reader struct {
 	bytes   []byte
 	at      int
 	damaged bool
-	// lasting says that the bytes never change.
-	lasting bool
+	// Texts of at least shareFrom bytes are not copied, unless that is zero.
+	shareFrom int
 }
 
 // NewReader copies all that it returns.
 func NewReader(b []byte) Reader { return Reader{bytes: b} }
 
-// NewSharingReader is for bytes that never change. The long texts that it returns are not copied, and so keep all the bytes in memory.
-func NewSharingReader(b []byte) Reader { return Reader{bytes: b, lasting: true} }
-
-// longText is more than any name, since those are kept long after their records.
-const longText = 64
+// NewSharingReader is for bytes that never change. It does not copy the texts of at least some length, so each of those keeps all the bytes in memory.
+func NewSharingReader(b []byte, least int) Reader { return Reader{bytes: b, shareFrom: least} }
 
 // Fail marks the bytes as damaged.
 func (r *Reader) Fail() { r.at, r.damaged = len(r.bytes), true }
@@ -110,7 +107,7 @@ func (r *Reader) Bytes() []byte { return r.Take(r.Count(1)) }
 // Text reads what AppendText wrote.
 func (r *Reader) Text() string {
 	b := r.Bytes()
-	if r.lasting && len(b) >= longText {
+	if r.shareFrom > 0 && len(b) >= r.shareFrom {
 		return unsafe.String(&b[0], len(b))
 	}
 	return string(b)

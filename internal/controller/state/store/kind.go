@@ -128,7 +128,7 @@ func (k *kind[T]) decode(part []byte) (records []*T, _ error) {
 		err := model.Decoding.Unmarshal(part, &records)
 		return records, err
 	}
-	r := pack.NewSharingReader(part)
+	r := pack.NewSharingReader(part, longText)
 	for r.More() {
 		record := new(T)
 		k.unpack(record, &r)

@@ -3,7 +3,10 @@ package store
 import (
 	"cmp"
 	"iter"
+	"strings"
 	"sync/atomic"
+
+	"github.com/palisade-cloud/palisade/internal/core/pack"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/cow"
@@ -33,14 +36,15 @@ func (t *TenantEntry) Group(key id.Group) *model.Group {
 	}
 	if len(packed) <= cow.LargeValue {
 		g := new(model.Group)
-		g.Unpack(new(readerOf(packed)))
+		g.Unpack(new(pack.NewReader(packed)))
 		return g
 	}
 	slot := &wideGroups[int(key)%len(wideGroups)]
 	wide := slot.Load()
 	if wide == nil || wide.packed != &packed[0] {
 		wide = &wideGroup{packed: &packed[0]}
-		wide.Unpack(new(readerOf(packed)))
+		wide.Unpack(new(pack.NewSharingReader(packed, 1))) // Each rule may have a description.
+		wide.Name = strings.Clone(wide.Name)
 		slot.Store(wide)
 	}
 	return &wide.Group

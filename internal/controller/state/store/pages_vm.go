@@ -11,10 +11,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
+// longText is longer than any name, since those are kept long after their records.
+const longText = model.MaxNameLength + 1
+
 // readerOf shares the long texts of a large record, such as user data.
 func readerOf(packed []byte) pack.Reader {
 	if len(packed) > cow.LargeValue {
-		return pack.NewSharingReader(packed)
+		return pack.NewSharingReader(packed, longText)
 	}
 	return pack.NewReader(packed)
 }

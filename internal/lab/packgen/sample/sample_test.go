@@ -53,11 +53,12 @@ func TestEmptyListsPackAsNone(t *testing.T) {
 
 func TestOnlyASharingReaderKeepsLongTexts(t *testing.T) {
 	long := strings.Repeat("x", 1000)
+	sharing := func(b []byte) pack.Reader { return pack.NewSharingReader(b, 64) }
 	for _, c := range []struct {
 		text   string
 		reader func([]byte) pack.Reader
 		shares bool
-	}{{long, pack.NewReader, false}, {"name", pack.NewSharingReader, false}, {long, pack.NewSharingReader, true}} {
+	}{{long, pack.NewReader, false}, {"name", sharing, false}, {long, sharing, true}} {
 		b, got := (&Record{Last: c.text}).AppendPacked(nil), new(Record)
 		got.Unpack(new(c.reader(b)))
 		if clear(b); (got.Last != c.text) != c.shares {
