@@ -35,7 +35,9 @@ type Leases struct {
 	WitnessFaults int
 	// Failover lets the leader take office late and be deposed. Otherwise it leads throughout.
 	Failover bool
-	Flaw     LeaseFlaw
+	// Lags lets every leader grant from a state that is behind the log, and waive a grant's version.
+	Lags bool
+	Flaw LeaseFlaw
 }
 
 // LeaseFlaw is a deliberate fault in the protocol.
@@ -68,6 +70,11 @@ const (
 	FencedIsGranted    LeaseFlaw = "a fenced session gets a grant"
 	UnseenFence        LeaseFlaw = "a leader counts acknowledgements of a fence that it has not seen committed"
 	ProposalAsCommit   LeaseFlaw = "a barrier counts from its proposal"
+	BarrierFromCommit  LeaseFlaw = "a barrier counts from its commit, though the leader has yet to apply it"
+	BarrierBeforeTerm  LeaseFlaw = "a new leader counts a barrier from when it applied that as a follower"
+	WaiverNotNoted     LeaseFlaw = "a waived grant is noted like any other"
+	GrantBeforeCatchUp LeaseFlaw = "a new leader grants before it has applied what earlier ones logged"
+	FenceSeenLate      LeaseFlaw = "a leader grants from an older state than that in which it has seen a fence"
 	CommitCoversVouch  LeaseFlaw = "a barrier's commit also bounds the vouches"
 	CommitLosesSession LeaseFlaw = "a session is lost as soon as a barrier is clear of it"
 	AnyTokenAcks       LeaseFlaw = "an acknowledgement stands for sessions of other tokens"
@@ -136,12 +143,14 @@ type LeaseState struct {
 	leader    leaderState
 
 	changes, reboots, faults uint8
+	lags                     bool
 }
 
 // Start has the host in its first session.
 func (m Leases) Start() (s LeaseState) {
 	s.version, s.views[1], s.tokens[1], s.leader.acked[1] = 1, view{latest: 1}, 1, 1
 	s.machines[0] = machine{token: 1, head: 1, session: 1}
+	s.lags = m.Lags
 	if m.Clone {
 		s.machines[1].token = 2
 	}
@@ -214,6 +223,9 @@ func (s *LeaseState) now() view { return s.views[s.version] }
 func (s *LeaseState) append(v view) {
 	s.version++
 	s.views[s.version] = v
+	if s.lags && s.leader.role != deposed {
+		s.leader.behind++
+	}
 }
 
 // first returns the first version that passes the test, which the present one must.

@@ -9,8 +9,7 @@ type machine struct {
 
 // request is the one request for a lease that the search follows.
 type request struct {
-	armedAt          uint8 // the log's version then, or 0 while it is not armed
-	machine, session uint8
+	machine, session uint8 // session is 0 while it is not armed
 
 	reader  tenure // the leader's role when the read began
 	read    uint8  // the version of a read that is not yet confirmed
@@ -21,7 +20,7 @@ type request struct {
 	used             bool
 }
 
-func (r request) armed() bool { return r.armedAt != 0 }
+func (r request) armed() bool { return r.session != 0 }
 
 // machineSteps covers updates from replicas that lag by any amount, joins, shutdowns and reboots.
 func (m Leases) machineSteps(s LeaseState, i int, visit func(Step, LeaseState)) {
@@ -100,8 +99,9 @@ func (m Leases) requestSteps(s LeaseState, visit func(Step, LeaseState)) {
 			continue
 		}
 		next := s
-		next.request.armedAt, next.request.machine, next.request.session = s.version, uint8(i), h.session
+		next.request.machine, next.request.session = uint8(i), h.session
 		next.request.panels = Of(int(h.panel))
+		m.arm(&next)
 		visit(Step{"machine %[1]d arms a lease for session %[2]d", i, int(h.session)}, next)
 	}
 	if !r.armed() {

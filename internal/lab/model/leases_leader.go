@@ -12,12 +12,16 @@ const (
 
 type leaderState struct {
 	role tenure
+	// behind counts the versions that it has yet to apply, until it is deposed.
+	behind uint8
 	// saw and sawOff are the version and the seats that were off when it was deposed.
 	saw    uint8
 	sawOff Mask
 
 	// What it has noted since the request was armed.
-	elected, granted bool
+	elected, granted, waived bool
+	// early is the newest version whose barrier it counts from before then.
+	early uint8
 	// refusals are, by seat, the sessions whose fence was acknowledged with a time from before the request was armed.
 	refusals [maxWitnesses]Mask
 	// lastWords are, by seat, the retired panels for which it has reported no vouch since then.
@@ -32,8 +36,41 @@ type leaderState struct {
 	lost    Mask
 }
 
+func (s *LeaseState) applied() uint8 { return s.version - s.leader.behind }
+
+// arm notes which barriers the leader counts from before the request. It takes none for older than its term.
+func (m Leases) arm(s *LeaseState) {
+	switch l := &s.leader; {
+	case l.role < leading && m.Flaw != BarrierBeforeTerm:
+	case l.role == deposed:
+		l.early = l.saw
+	case m.Flaw == BarrierFromCommit:
+		l.early = s.version
+	default:
+		l.early = s.applied()
+	}
+}
+
+// grantable is the range of versions that whoever leads may have applied. A later leader than the one that the search follows has all that this saw.
+func (m Leases) grantable(s *LeaseState) (oldest, newest uint8) {
+	switch l := s.leader; {
+	case !m.Lags:
+		return s.version, s.version
+	case l.role == leading && m.Flaw != FenceSeenLate:
+		return s.applied(), s.applied()
+	case l.role == deposed && m.Flaw != GrantBeforeCatchUp:
+		return l.saw, s.version
+	}
+	return 1, s.version
+}
+
 func (m Leases) electionSteps(s LeaseState, visit func(Step, LeaseState)) {
 	l := &s.leader
+	if l.behind > 0 {
+		next := s
+		next.leader.behind--
+		visit(Step{"the leader applies version %[1]d", int(next.applied()), 0}, next)
+	}
 	switch {
 	case l.role == following && m.Flaw == CampaignNoted:
 		l.role, l.elected = campaigning, s.request.armed()
@@ -45,7 +82,7 @@ func (m Leases) electionSteps(s LeaseState, visit func(Step, LeaseState)) {
 		l.role = leading
 		visit(Step{"the leader is elected", 0, 0}, s)
 	case l.role == leading && m.Failover:
-		l.role, l.saw, l.sawOff = deposed, s.version, s.off
+		l.role, l.saw, l.sawOff, l.behind = deposed, s.applied(), s.off, 0
 		visit(Step{"the leader is deposed, and does not know", 0, 0}, s)
 	}
 }
@@ -58,13 +95,17 @@ func (m Leases) grantSteps(s LeaseState, visit func(Step, LeaseState)) {
 	}
 	session := max(r.session, 1)
 	live := func(version uint8) bool { return s.views[version].fences() < session }
-	if live(s.version) || m.Flaw == FencedIsGranted {
-		next := s
-		next.request.reader, next.request.read = s.leader.role, s.version
-		if s.leader.role == leading && r.armed() && m.Flaw != NoteAfterRead && live(s.version) {
-			next.leader.granted = true
+	for version, newest := m.grantable(&s); version <= newest; version++ {
+		if s.views[version].latest < session || !live(version) && m.Flaw != FencedIsGranted {
+			continue
 		}
-		visit(Step{"whoever leads notes the request, and reads version %[1]d", int(s.version), 0}, next)
+		next, noted := s, s.leader.role == leading && r.armed() && m.Flaw != NoteAfterRead && live(version)
+		next.request.reader, next.request.read, next.leader.granted = s.leader.role, version, s.leader.granted || noted
+		visit(Step{"whoever leads notes the request, and reads version %[1]d", int(version), 0}, next)
+		if m.Lags {
+			next.request.read, next.leader.waived = 1, s.leader.waived || noted && m.Flaw != WaiverNotNoted
+			visit(Step{"whoever leads notes the request, and waives its version", 0, 0}, next)
+		}
 	}
 	if r.read != 0 && (term(r.reader) == term(s.leader.role) || m.Flaw == ReadWithoutQuorum) {
 		next := s
@@ -90,14 +131,14 @@ func (m Leases) conclude(s *LeaseState) {
 	if l.role < leading {
 		return
 	}
-	saw, off := s.version, s.off
+	saw, off := s.applied(), s.off
 	if l.role == deposed {
 		saw, off = l.saw, l.sawOff
 	}
-	// The barriers up to this one were committed before the request was armed.
+	// The barriers up to this one count from before the request was armed.
 	early := saw
 	if r.armed() {
-		early = r.armedAt
+		early = l.early
 		if m.Flaw == ProposalAsCommit {
 			early++
 		}
@@ -117,7 +158,7 @@ func (m Leases) conclude(s *LeaseState) {
 		if unvouched && (ungranted || m.Flaw == CommitLosesSession) {
 			l.lost |= Of(int(session)) // max(G, W) + L'
 		}
-		if unvouched || fenced && m.Flaw == CommitCoversVouch {
+		if unvouched && (!l.waived || session != r.session) || fenced && m.Flaw == CommitCoversVouch {
 			reached = max(reached, early) // max(C, W) + L'
 		}
 		if !l.lost.has(int(session)) {

@@ -21,6 +21,9 @@ func TestLeases(t *testing.T) {
 		"failover": {Leases{Panels: []Mask{Of(0)}, Sessions: 2, Changes: 1, Failover: true}, []LeaseFlaw{
 			NoteAtAnother, ReadWithoutQuorum, ElectionNotNoted, CampaignNoted, UnseenFence,
 		}},
+		"lagging leaders": {Leases{Panels: []Mask{Of(0)}, Sessions: 2, Changes: 1, Failover: true, Lags: true}, []LeaseFlaw{
+			BarrierFromCommit, BarrierBeforeTerm, WaiverNotNoted, GrantBeforeCatchUp, FenceSeenLate,
+		}},
 		"witness faults": {Leases{Panels: []Mask{Of(0, 1)}, Sessions: 1, Changes: 1, WitnessFaults: 2}, []LeaseFlaw{
 			OffNeverVouched, SeatStaysOff, VouchAfterRestart, VouchBeforeStore, LostTimesAreNever, LossNotStored,
 			FencesLostAtStart, CloneAcksForSeat, OldRosterStands, RosterKeptTooSoon, RosterOutlastsOff, ResignedVouches, ResignationStands,
@@ -43,6 +46,8 @@ func TestLeases(t *testing.T) {
 	holds(t, "large: three seats, failover", Leases{Panels: []Mask{three}, Sessions: 2, Changes: 1, Failover: true})
 	holds(t, "large: three seats, witness faults", Leases{Panels: []Mask{three}, Sessions: 1, Changes: 1, WitnessFaults: 2})
 	holds(t, "large: clone, panel change", Leases{Panels: []Mask{Of(0), Of(1)}, Sessions: 2, Clone: true})
+	holds(t, "large: lagging leaders, panel change, witness fault", Leases{Panels: []Mask{Of(0, 1), Of(1, 2)}, Sessions: 1, WitnessFaults: 1, Failover: true, Lags: true})
+	holds(t, "large: lagging leaders, clone, return", Leases{Panels: []Mask{Of(0)}, Sessions: 2, Returns: 1, Clone: true, Failover: true, Lags: true})
 	holds(t, "large: five seats", Leases{Panels: []Mask{Of(0, 1, 2, 3, 4), Of(1, 2, 3, 4, 5)}, Sessions: 1})
 	holds(t, "large: growing fleet", Leases{Panels: []Mask{0, Of(0), Of(0, 1)}, Sessions: 2, Reboots: 1, WitnessFaults: 1})
 	holds(t, "large: panel change, witness fault, failover", Leases{Panels: []Mask{Of(0, 1), Of(1, 2)}, Sessions: 1, WitnessFaults: 1, Failover: true})
@@ -62,7 +67,7 @@ func TestClocks(t *testing.T) {
 
 func TestTiming(t *testing.T) {
 	holds(t, "bounded wait", Waits{})
-	for _, flaw := range []TimingFlaw{WaitFromFence, WaitFromGrant, FenceOnlyQuiet, NoRelay, SilentRefusal} {
+	for _, flaw := range []TimingFlaw{WaitFromFence, WaitFromGrant, FenceOnlyQuiet, NoRelay, WaiverForOverdue, SilentRefusal} {
 		fails(t, flaw, Waits{flaw})
 	}
 	holds(t, "a healthy host keeps its lease", Health{})

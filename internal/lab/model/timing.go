@@ -14,11 +14,12 @@ type TimingFlaw string
 
 // Faults that Waits must catch.
 const (
-	WaitFromFence  TimingFlaw = "the wait starts at the fence"
-	WaitFromGrant  TimingFlaw = "a barrier waits out grants that came after its commit"
-	FenceOnlyQuiet TimingFlaw = "a host that renews is never fenced"
-	NoRelay        TimingFlaw = "a witness vouches without relaying first"
-	SilentRefusal  TimingFlaw = "a replica does not answer a fenced session's relayed request"
+	WaitFromFence    TimingFlaw = "the wait starts at the fence"
+	WaitFromGrant    TimingFlaw = "a barrier waits out grants that came after its commit"
+	FenceOnlyQuiet   TimingFlaw = "a host that renews is never fenced"
+	NoRelay          TimingFlaw = "a witness vouches before another has relayed"
+	WaiverForOverdue TimingFlaw = "the leader waives the version for a host that holds a barrier"
+	SilentRefusal    TimingFlaw = "a replica does not answer a fenced session's relayed request"
 )
 
 // Faults that Health must catch.
@@ -63,6 +64,7 @@ func (m Waits) Next(s WaitState, visit func(Step, WaitState)) {
 	when := func(possible bool, step string, change func(*WaitState)) { try(s, visit, possible, step, change) }
 	when(true, "a barrier is committed", func(s *WaitState) { s.committed = true })
 	when(!s.fenced, "the host is granted, directly or through a witness", func(s *WaitState) { s.sinceGrant = 0 })
+	when(!s.fenced && (!s.committed || m.Flaw == WaiverForOverdue), "the leader waives a version, which counts as a vouch", func(s *WaitState) { s.sinceGrant, s.sinceVouch = 0, 0 })
 	when(!s.acked, "relays are lost, and the witnesses vouch", func(s *WaitState) { s.sinceVouch, s.held = 0, 0 })
 	when(!s.acked && (m.Flaw == NoRelay || m.Flaw == SilentRefusal && s.fenced), "the witnesses vouch", func(s *WaitState) { s.sinceVouch = 0 })
 	when(true, "half a second passes", func(s *WaitState) {
