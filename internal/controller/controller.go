@@ -79,8 +79,8 @@ type controller struct {
 	sampleDue   chan *state.State
 	sampleHeard signal
 
-	stepWanted signal
-	turnWanted []signal // by lane
+	stepWanted, renewWanted signal
+	turnWanted              []signal // by lane
 	// ahead has the first host that was found to hold versions which the log lacks.
 	ahead chan id.Host
 
@@ -137,7 +137,7 @@ func newController(cfg Config) (*controller, error) {
 	if cfg.Record == nil {
 		cfg.Record = cfg.Node.Record
 	}
-	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
+	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), renewWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	doubted, err := cfg.Node.Doubt()
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func newController(cfg Config) (*controller, error) {
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, Present: c.Present,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() }, Sample: c.offerSample,
-		Advanced: c.advancing.tell,
+		WantRenew: c.renewWanted.raise, Advanced: c.advancing.tell,
 	})
 	c.puller = newPuller(c.replica)
 	c.enforcing, c.watching, c.overviews = newWaiters(c.replica.State), newWaiters(c.replica.State), c.newOverviews()
@@ -264,6 +264,7 @@ func (c *controller) run(ctx context.Context) error {
 	for lane := range c.turnWanted {
 		group.Go(func() error { return c.laneLoop(ctx, socket, lane) })
 	}
+	group.Go(func() error { return c.renewLoop(ctx, socket) })
 	group.Go(func() error { c.servePulls(ctx, socket); return nil })
 	group.Go(func() error { c.summonWitnesses(ctx, socket); return nil })
 	group.Go(func() error { c.receiveLoop(ctx, socket); return nil })
@@ -382,4 +383,5 @@ func (c *controller) onLeader(leader consensus.NodeID, term uint64) {
 		c.submissions.retryAll()
 	}
 	c.stepWanted.raise()
+	c.renewWanted.raise()
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -19,8 +18,6 @@ type leadership struct {
 }
 
 func (c *controller) stepLoop(ctx context.Context) {
-	var reads sync.WaitGroup
-	defer reads.Wait()
 	recent := recentProposals{to: c.log.Propose}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -53,9 +50,6 @@ func (c *controller) stepLoop(ctx context.Context) {
 		if out.Backlog != nil {
 			c.writes.Hear(out.Backlog)
 		}
-		if out.Read != nil {
-			reads.Go(func() { c.confirm(ctx, out.Read) })
-		}
 		timer.Reset(out.Again.Sub(c.Now()))
 		if out.Lead != nil || out.ToLeader != nil || len(out.Propose) > 0 {
 			time.Sleep(timing.Step) // under load, messages and commands then grow, and their number does not
@@ -66,17 +60,6 @@ func (c *controller) stepLoop(ctx context.Context) {
 func (c *controller) propose(to func([]byte) error, command *state.Command) error {
 	command.At = c.Present().Time
 	return to(command.Encode())
-}
-
-// confirm answers the requests for leases that this replica has noted, if it still leads.
-func (c *controller) confirm(ctx context.Context, read *replica.Read) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Late)
-	defer cancel()
-	if term, err := c.log.LeaderRead(ctx); err == nil {
-		for peer, payload := range c.replica.Confirm(read, term) {
-			c.log.Send(consensus.NodeID(peer), payload)
-		}
-	}
 }
 
 // broadcast sends to every other replica.

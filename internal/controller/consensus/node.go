@@ -133,6 +133,7 @@ type Node struct {
 	deposed chan struct{} // closed, and replaced, at the next
 	members uint64        // the version that the transport has
 	readers []readers
+	provers []readers   // wait only for the quorum
 	wake    *time.Timer // for the core
 	wakeAt  time.Time   // zero once it has fired
 }
@@ -262,6 +263,9 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 		n.wakeAt = effects.Wake
 		n.wake.Reset(n.wakeAt.Sub(now))
 	}
+	if effects.Confirmed != 0 {
+		n.provers = wakeUpTo(n.provers, effects.Confirmed)
+	}
 	n.writes.push(effects.Writes...)
 	n.tasks.push(effects.Tasks...)
 	if effects.Settled != (core.Settled{}) {
@@ -359,23 +363,36 @@ func (n *Node) Read(ctx context.Context) error {
 
 // LeaderRead is Read with a proof of leadership. It returns the term in which this replica led, from before the
 // call until a quorum confirmed the read, or else ErrNotLeader as soon as it does not lead.
-func (n *Node) LeaderRead(ctx context.Context) (term uint64, err error) {
+// It first gives that term to proved, unless nil, without waiting for the machine.
+func (n *Node) LeaderRead(ctx context.Context, proved func(term uint64)) (term uint64, err error) {
 	var done, deposed chan struct{}
+	confirmed := make(chan struct{})
 	n.post(func(time.Time) {
 		var ticket core.Ticket
 		if ticket, term, err = n.core.LeaderRead(); err == nil {
-			done, deposed = n.awaitTicket(ticket), n.deposed
+			done, deposed, n.provers = n.awaitTicket(ticket), n.deposed, append(n.provers, readers{ticket, confirmed})
 		}
 	})
 	if err == nil {
-		err = n.await(ctx, done, deposed)
+		err = n.awaitAsLeader(ctx, term, confirmed, deposed)
 	}
+	if err != nil {
+		return term, err
+	}
+	if proved != nil {
+		proved(term)
+	}
+	return term, n.awaitAsLeader(ctx, term, done, deposed)
+}
+
+func (n *Node) awaitAsLeader(ctx context.Context, term uint64, done, deposed <-chan struct{}) error {
+	err := n.await(ctx, done, deposed)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err == nil && !n.core.Leads(term) {
-		err = ErrNotLeader
+		return ErrNotLeader
 	}
-	return term, err
+	return err
 }
 
 func (n *Node) awaitTicket(ticket core.Ticket) chan struct{} {
@@ -405,7 +422,12 @@ func (n *Node) await(ctx context.Context, done, deposed <-chan struct{}) error {
 func (n *Node) completeReads(ticket core.Ticket) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.readers = slices.DeleteFunc(n.readers, func(r readers) bool {
+	n.readers = wakeUpTo(n.readers, ticket)
+}
+
+// wakeUpTo wakes the readers up to a ticket, and returns the rest.
+func wakeUpTo(waiting []readers, ticket core.Ticket) []readers {
+	return slices.DeleteFunc(waiting, func(r readers) bool {
 		if r.ticket <= ticket {
 			close(r.done)
 		}

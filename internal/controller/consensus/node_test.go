@@ -196,15 +196,15 @@ func TestLeaderReadNeedsAQuorumInOneTerm(t *testing.T) {
 	var leader NodeID
 	c.await("the leader's read names its term", func() bool {
 		leader = c.settle(1, 2, 3)
-		term, err := c.replicas[leader].LeaderRead(c.ctx())
+		term, err := c.replicas[leader].LeaderRead(c.ctx(), nil)
 		return err == nil && term == c.replicas[leader].Status().Term
 	})
 	a, b := others(leader)
-	if _, err := c.replicas[a].LeaderRead(c.ctx()); !errors.Is(err, ErrNotLeader) {
+	if _, err := c.replicas[a].LeaderRead(c.ctx(), nil); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("a follower's read: %v", err)
 	}
 	c.crash(a, b)
-	if _, err := c.replicas[leader].LeaderRead(c.ctx()); !errors.Is(err, ErrNotLeader) {
+	if _, err := c.replicas[leader].LeaderRead(c.ctx(), nil); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("a lone leader's read: %v", err)
 	}
 }

@@ -6,29 +6,41 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // answers is what a lane owes to hosts that have asked.
 type answers struct {
 	confirmed []confirmed
+	// latest has, by slot, the newest request that has been answered directly, and through a witness.
+	latest [][2]wire.RequestID
 	// unopened are the senders of what could not be opened.
 	unopened []policy.Endpoint
 }
 
-// confirmed is requests that the leader has noted. Their answers wait for the version that it named.
+// confirmed is requests whose answers wait for the version that the leader named.
 type confirmed struct {
 	requests []request
-	version  id.Version
-	came     time.Duration
+	readReply
 }
 
 func (g *answers) ready(applied id.Version) bool {
-	return slices.ContainsFunc(g.confirmed, func(c confirmed) bool { return c.version <= applied })
+	return slices.ContainsFunc(g.confirmed, func(c confirmed) bool { return c.Version <= applied })
 }
 
-// answer sends some of the answers that are ready.
+// supersedes notes a request as answered, unless a later one has been that came the same way.
+func (g *answers) supersedes(slot int32, q *request) bool {
+	g.latest = rollout.Grown(g.latest, slot)
+	last := &g.latest[slot][min(q.from.relay, 1)]
+	if last.Salt == q.ID.Salt && last.At > q.ID.At {
+		return false
+	}
+	*last = q.ID
+	return true
+}
+
+// answer sends some of the answers that are ready, the newest first.
 func (l *Lane) answer(now time.Duration, out *Outbox) {
 	g := &l.answers
 	for _, addr := range g.unopened {
@@ -36,28 +48,34 @@ func (l *Lane) answer(now time.Duration, out *Outbox) {
 	}
 	g.unopened = g.unopened[:0]
 	l.tellRevoked(out)
-	for i := range g.confirmed {
+	at := l.rounds.began.Add(now)
+	for i := range slices.Backward(g.confirmed) {
 		c := &g.confirmed[i]
-		for ; c.version <= l.edition.version && len(c.requests) > 0 && len(out.parcels) < updatesAtOnce; c.requests = c.requests[1:] {
-			l.answerRequest(now, &c.requests[0], out)
+		for ; c.Version <= l.edition.version && len(c.requests) > 0 && len(out.parcels) < updatesAtOnce; c.requests = c.requests[1:] {
+			l.answerRequest(now, &c.requests[0], c.Term, out)
 		}
 	}
-	// The hosts of a late batch have asked again by now.
-	g.confirmed = slices.DeleteFunc(g.confirmed, func(c confirmed) bool { return len(c.requests) == 0 || now-c.came > timing.Late })
+	g.confirmed = slices.DeleteFunc(g.confirmed, func(c confirmed) bool {
+		if len(c.requests) > 0 && at.Sub(c.requests[0].came) > worthless {
+			l.replica.grantDelay.add(at, worthless)
+			return true
+		}
+		return len(c.requests) == 0
+	})
 }
 
-func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
+func (l *Lane) answerRequest(now time.Duration, q *request, term uint64, out *Outbox) {
 	if q.Request == nil {
 		out.datagrams = append(out.datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
 		return
 	}
-	l.replica.grantDelay.add(l.rounds.began.Add(now), now-q.came)
+	l.replica.grantDelay.add(l.rounds.began.Add(now), l.rounds.began.Add(now).Sub(q.came))
 	slot, own := l.slots.Of(q.host)
-	if !own {
+	if !own || !l.answers.supersedes(slot, q) {
 		return
 	}
 	k := &l.rounds.links[slot]
-	if k.channel == (wire.Channel{}) || q.start.At != 0 && l.replica.lacks(l.edition, q.host, q.start, q.head) {
+	if k.channel == (wire.Channel{}) || q.ack.Start.At != 0 && l.replica.lacks(l.edition, q.host, q.ack.Start, q.head) {
 		return
 	}
 	limit, elseInRound, choked := l.cfg.MaxUpdate, false, false
@@ -79,7 +97,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	u := out.add(to)
 	l.update(u, slot, q.token, q.head, limit, false)
 	partial := l.partialLimit()
-	// Every witness relays the same request, so all their answers come down the host's link together.
+	// A host that is not cut off has asked directly too, so both answers come down its link together.
 	if choked || q.from.relay == 0 && q.Small || q.from.relay != 0 && !q.CutOff {
 		omitBeyondAPacket(u)
 		partial = min(partial, onePacket)
@@ -94,9 +112,9 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if q.Unanswered > 0 {
 		l.rounds.notePushed(now, slot, len(u.Edits))
 	}
-	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: q.overdue, Term: q.term}
-	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token && !q.doubted {
-		l.grant(u.Answer, live.ID)
+	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Term: term}
+	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
+		u.Answer.Live = live.ID
 		u.Answer.FleetEnforced = l.edition.state.EnforcedUpTo(id.Fleet)
 		u.Answer.AddressesAt = l.edition.state.RecordsAddresses(q.host, q.Request)
 	}
@@ -104,19 +122,6 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 		u.Answer.Returned = q.Returns
 	}
 	if q.from.relay != 0 {
-		// Witnesses vouch for a host while it pulls, but not for one that is on its way to a fence: they would add a lease to the wait.
-		holdsBarrier := l.replica.orders.Load().prompt && l.rounds.owes(slot)
-		out.through(relay, len(out.parcels)-1, l.rounds.relayWait(), nil).answers = !u.Omitted || !q.Behind || holdsBarrier
-	}
-}
-
-func (l *Lane) grant(a *wire.Answer, session id.Session) {
-	if a.Granted = session; l.cfg.Present == nil {
-		return
-	}
-	if now := l.cfg.Present(); now.Guessed {
-		a.Time = wire.NoTime
-	} else {
-		a.Time = policy.Time(now.Time)
+		out.through(relay, len(out.parcels)-1, l.rounds.relayWait(), nil)
 	}
 }

@@ -10,15 +10,11 @@ import (
 func TestGrantDelayIsTheWorstOfTheLastSecond(t *testing.T) {
 	s := racked(t, 1, 2)
 	s.acknowledge(s.up[0], s.state.Ledger().Version())
-	read := s.step().Read
 	s.now = s.now.Add(timing.Renew)
-	if err := s.Hear(s.now, 1, s.Confirm(read, 1)[1]); err != nil {
-		t.Fatal(err)
-	}
 	s.step()
 	s.lanes[0].Turn(s.now, new(Outbox))
 	for after, want := range []time.Duration{timing.Renew, 0} {
-		if got := s.GrantDelay(s.now.Add(time.Duration(after) * timing.Late)); got != want {
+		if got := s.GrantDelay(s.now.Add(time.Duration(after) * timing.Late)); got.Truncate(time.Millisecond) != want {
 			t.Errorf("%d s after the answer, it is %v", 2*after, got)
 		}
 	}

@@ -57,18 +57,9 @@ func (r *Replica) inherited() (live []Peer) {
 	return live
 }
 
-// greet repeats, to the leader of a new term, the acknowledgements and the fresh requests for leases that went to the last.
-func (r *Replica) greet(now time.Time, term uint64) {
-	s, g := &r.stepper, &r.renewals
-	if s.greeted == term {
-		return
+// greet has the acknowledgements that went to the last leader repeated to that of a new term.
+func (s *stepper) greet(term uint64) {
+	if s.greeted != term {
+		s.greeted, s.sharedAt = term, time.Time{}
 	}
-	s.greeted, s.sharedAt = term, time.Time{}
-	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool {
-		fresh := now.Sub(b.sentAt) < timing.Retry // or else its hosts have asked again
-		if fresh {
-			g.asked = append(g.asked, b.requests...)
-		}
-		return fresh
-	})
 }

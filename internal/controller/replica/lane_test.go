@@ -157,7 +157,7 @@ func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
 	out := new(Outbox)
 	l.Turn(s.now, out)
 	out.reset(wire.Key{}, wire.MaxUpdate)
-	l.answerRequest(l.rounds.clock(s.now), &request{host: host, token: 77, head: head, Request: new(wire.Request)}, out)
+	l.answerRequest(l.rounds.clock(s.now), &request{host: host, token: 77, head: head, Request: &wire.Request{ID: wire.RequestID{At: s.now.UnixNano()}}, ack: new(wire.Ack)}, 1, out)
 	if u := out.parcels[0].Update; u.From != head || len(u.Edits) <= onePacket {
 		t.Errorf("the host is at %d, and its answer has %d bytes from %d", head, len(u.Edits), u.From)
 	}

@@ -3,11 +3,9 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -113,16 +111,4 @@ func (t *tenantLog) smallEdit(slot int32, after id.Version, limit int) (policy.E
 func (t *tenantLog) revokesAfter(v id.Version) bool {
 	n := len(t.changes)
 	return n > 0 && t.changes[n-1].version > max(v, t.floor)
-}
-
-// overdue returns the version that a host must acknowledge at once if the leader is not to fence it, or zero.
-func (r *Replica) overdue(now time.Time, slot int32) id.Version {
-	owed := r.tracker.Owes(slot)
-	if owed == id.Forever || !r.stepper.beat.Prompt {
-		return 0
-	}
-	if due := r.tracker.VersionAt(now.Add(-timing.Shed)); owed <= due {
-		return due
-	}
-	return 0
 }

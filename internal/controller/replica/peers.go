@@ -17,7 +17,8 @@ type message struct {
 	// ToAll says that every other replica is sent this.
 	ToAll   bool            `cbor:"8,keyasint,omitempty"`
 	Ask     *renewalBatch   `cbor:"3,keyasint,omitempty"`
-	Answers []renewalReply  `cbor:"4,keyasint,omitempty"`
+	Grants  []grantReply    `cbor:"1240,keyasint,omitempty"`
+	Answers []readReply     `cbor:"4,keyasint,omitempty"`
 	Beat    *heartbeat      `cbor:"5,keyasint,omitempty"`
 	Echo    *heartbeatReply `cbor:"6,keyasint,omitempty"`
 	// Hears is set in what a follower sends to all. It lists that one, and the others that it has lately had the like from.
@@ -38,8 +39,6 @@ type heartbeat struct {
 	// Stuck hosts have held a barrier for long enough that another replica should try.
 	Stuck      []id.Host           `cbor:"4,keyasint,omitempty"`
 	Countdowns []rollout.Countdown `cbor:"5,keyasint,omitempty"`
-	// Prompt is lease.Leader's.
-	Prompt bool `cbor:"190,keyasint,omitempty"`
 }
 
 // heartbeatReply answers a heartbeat.
@@ -58,7 +57,12 @@ func (r *Replica) Hear(now time.Time, from Peer, payload []byte) error {
 	if err := wire.Unmarshal(payload, m); err != nil {
 		return err
 	}
-	r.inbox.post(m)
-	r.cfg.WantStep()
+	if m.Ask != nil || m.Grants != nil {
+		r.renewer.inbox.post(m)
+		r.cfg.WantRenew()
+	} else {
+		r.inbox.post(m)
+		r.cfg.WantStep()
+	}
 	return nil
 }

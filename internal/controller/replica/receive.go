@@ -11,8 +11,18 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Receive hands a copy of a host's datagram to its lane.
-func (r *Replica) Receive(d Datagram) { r.deal(r.newest.Load(), route{addr: d.Addr}, d.Data) }
+// Receive hands a copy of a host's datagram to its lane or, if it asks for an answer, to the renewer.
+func (r *Replica) Receive(d Datagram) {
+	from, datagram := route{addr: d.Addr}, d.Data
+	if relay, only := wire.SoleGathered(datagram); wire.KindOf(only) == wire.KindRequest {
+		from.relay, datagram = relay, only
+	}
+	if kind := wire.KindOf(datagram); kind != wire.KindRequest && kind != wire.KindPing {
+		r.deal(r.newest.Load(), from, datagram)
+	} else if r.renewer.arrivals.post(from, datagram) {
+		r.cfg.WantRenew()
+	}
+}
 
 // deal gives a datagram to the lane of the host that it claims to be from, or else to the first.
 func (r *Replica) deal(e *edition, from route, datagram []byte) {
@@ -31,7 +41,7 @@ type route struct {
 	relay id.Host // zero if it came direct
 }
 
-// arrivals is the datagrams that wait for a lane. Two buffers take turns, so none is allocated.
+// arrivals is the datagrams that wait for a lane, or for the renewer. Two buffers take turns, so none is allocated.
 type arrivals struct {
 	mu             sync.Mutex
 	waiting, taken struct {
@@ -76,7 +86,7 @@ func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
 	clock := l.rounds.clock(now)
 	for _, d := range datagrams {
 		switch wire.KindOf(d.data) {
-		case wire.KindAck:
+		case wire.KindAck, wire.KindRequest: // the renewer could not open it
 			if slot, own := l.slots.Of(wire.HostOf(d.data)); own {
 				l.receive(clock, d.from, slot, d.data)
 			} else {
@@ -90,8 +100,6 @@ func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
 			if !l.cfg.Pulled(now, d.from.addr, 0, d.data) {
 				l.cannotOpen(d.from, d.data)
 			}
-		case wire.KindPing:
-			l.tidings.asked = append(l.tidings.asked, request{from: d.from, lane: l.index})
 		case wire.KindGathered:
 			l.prefetchGathered(d.data)
 			wire.EachGathered(d.data, func(relay id.Host, datagram []byte) {
@@ -114,13 +122,16 @@ func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
 	}
 }
 
-// wayBack returns where an answer goes, for a host with a socket at addr. relay is zero if it goes direct.
-func (l *Lane) wayBack(from route, addr policy.Endpoint, channel wire.Channel) (to, relay recipient, ok bool) {
+// back returns where an answer goes, for a host with a socket at addr. through is the channel to the route's relay. relay is zero if it goes direct.
+func (from route) back(addr policy.Endpoint, channel, through wire.Channel) (to, relay recipient, ok bool) {
 	if from.relay == 0 {
 		return recipient{from.addr, channel}, relay, true
 	}
-	through := l.channelTo(l.edition.hosts.Get(from.relay))
 	return recipient{addr, channel}, recipient{from.addr, through}, through != wire.Channel{}
+}
+
+func (l *Lane) wayBack(from route, addr policy.Endpoint, channel wire.Channel) (to, relay recipient, ok bool) {
+	return from.back(addr, channel, l.channelTo(l.edition.hosts.Get(from.relay)))
 }
 
 // cannotOpen has the sender of a datagram told to ask for its keys.
@@ -131,19 +142,21 @@ func (l *Lane) cannotOpen(from route, datagram []byte) {
 }
 
 func (l *Lane) receive(now time.Duration, from route, slot int32, datagram []byte) {
-	host, a, k := wire.HostOf(datagram), &l.scratch.ack, &l.rounds.links[slot]
+	a, k := &l.scratch.ack, &l.rounds.links[slot]
 	l.receiveRevoked(from, datagram)
 	body, opened := k.channel.Open(datagram)
 	if !opened {
 		l.cannotOpen(from, datagram)
 		return
 	}
-	if a.Parse(body) != nil {
-		return
+	if a.Parse(body) == nil {
+		l.hearAck(now, from, slot, a)
 	}
-	if a.Request != nil {
-		l.tidings.asked = append(l.tidings.asked, request{host: host, lane: l.index, came: now, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request})
-	}
+}
+
+func (l *Lane) hearAck(now time.Duration, from route, slot int32, a *wire.Ack) {
+	k := &l.rounds.links[slot]
+	host := k.host.ID
 	if !l.replica.inHistory(l.edition, host, a) {
 		return
 	}

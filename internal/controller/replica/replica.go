@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -32,9 +33,9 @@ type Config struct {
 	Salt uint64
 	// Lanes is how many there are, or zero for one.
 	Lanes int
-	// WantStep and WantTurn say that Step, or a lane's Turn, has work. A caller that polls may leave both out.
-	WantStep func()
-	WantTurn func(lane int)
+	// These say that Step, Renew or a lane's Turn has work. A caller that polls may leave all out.
+	WantStep, WantRenew func()
+	WantTurn            func(lane int)
 	// Behind says that a host has applied versions which the log lacks. The controller must stop for good.
 	Behind func(id.Host)
 	// Pulled is given each datagram of a pull, by any lane, and says whether it was under its host's key. relay is the host that passed it on, or zero.
@@ -54,10 +55,11 @@ type Config struct {
 // editionsPerTurn keeps a lane that has fallen behind answering its hosts while it catches up.
 const editionsPerTurn = 256
 
-// Replica is one controller's state, and its work for hosts. That work has three kinds of owner, and none waits for another:
+// Replica is one controller's state, and its work for hosts. That work has four kinds of owner, and none waits for another:
 //
 //   - The applier runs commands, and makes an edition of each run of them. Release publishes that once its results count.
 //   - Each Lane sends updates to the hosts of some racks, and hears them.
+//   - Renew takes requests for leases to the leader, and its grants back.
 //   - Step tracks all hosts, talks to the other replicas and, on the leader, plans what to log.
 type Replica struct {
 	directory wholeDirectory
@@ -71,12 +73,17 @@ type Replica struct {
 	tidings   mailbox[tidings]
 	sightings rollout.Sightings
 	started   chan struct{}
-	// leads says that Step needs each edition at once. batching says that it will soon look for requests unasked.
-	leads, batching atomic.Bool
-	departures      departures
-	clocks          hostClocks
-	checks          checks
-	grantDelay      recentWorst
+	// leads says that Step needs each edition at once.
+	leads atomic.Bool
+	// book is nil unless this replica leads.
+	book       atomic.Pointer[lease.Book]
+	batches    mailbox[batch]
+	departures departures
+	clocks     hostClocks
+	checks     checks
+	grantDelay recentWorst
+
+	renewer renewer
 
 	// These are the applier's. It holds applying only against View.
 	applying  sync.Mutex
@@ -93,9 +100,10 @@ type Replica struct {
 	zones     zoneSizes
 	steppedAt time.Time
 	tracker   *rollout.Tracker
-	renewals  renewals
 	stepper   stepper
 	proposals proposals
+	// unread are the batches for which the leader has yet to name a version, oldest first.
+	unread []batch
 }
 
 // New returns a replica that has applied nothing.
@@ -104,10 +112,11 @@ func New(now time.Time, cfg Config) *Replica {
 	cfg.SmallTenant, cfg.Lanes = cmp.Or(cfg.SmallTenant, smallTenant), max(cfg.Lanes, 1)
 	cfg.RacksPerDeal, cfg.EditionsPerTurn = cmp.Or(cfg.RacksPerDeal, racksPerDeal), cmp.Or(cfg.EditionsPerTurn, editionsPerTurn)
 	if cfg.WantStep == nil {
-		cfg.WantStep, cfg.WantTurn = func() {}, func(int) {}
+		cfg.WantStep, cfg.WantRenew, cfg.WantTurn = func() {}, func() {}, func(int) {}
 	}
 	r := &Replica{cfg: cfg, state: state.New(), started: make(chan struct{})}
 	r.publisher.cfg = &r.cfg
+	r.renewer.sealer, r.renewer.newest = wire.Sender{Salt: cfg.Salt + uint64(cfg.Lanes)}, map[asker]int{}
 	first := r.publisher.begin(now, r.state.Freeze())
 	r.newest.Store(first)
 	r.orders.Store(new(orders))

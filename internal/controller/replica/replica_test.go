@@ -45,7 +45,32 @@ func (s *sole) acknowledge(host id.Host, head id.Version) {
 func (s *sole) hearFrom(host id.Host, ack *wire.Ack) {
 	channel := s.lanes[0].channelTo(s.newest.Load().hosts.Get(host))
 	s.Receive(Datagram{Data: channel.Seal(nil, ack)})
+	if ack.Request != nil {
+		s.renewer.sentAt = time.Time{}
+		s.renew()
+	}
 	s.lanes[s.newest.Load().hosts.Get(host).lane].Turn(s.now, new(Outbox))
+}
+
+// renew takes requests all the way to their grants, and returns those.
+func (s *sole) renew() (grants []Datagram) {
+	for busy := true; busy; {
+		out := s.Renew(s.now, 1, 1)
+		for _, d := range out.Datagrams {
+			grants = append(grants, Datagram{d.Addr, bytes.Clone(d.Data)})
+		}
+		messages := out.ToLeader
+		if out.Read != nil {
+			messages = append(messages, s.Grants(out.Read, 1)[1], s.Confirm(out.Read, 1)[1])
+		}
+		for _, m := range messages {
+			if m != nil && s.Hear(s.now, 1, m) != nil {
+				s.t.Fatal("it cannot read its own message")
+			}
+		}
+		busy = len(messages) > 0
+	}
+	return grants
 }
 
 func (s *sole) run(d time.Duration) {
@@ -110,23 +135,16 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 	}
 }
 
-// Were a step's time older than a request that it notes, the wait for that lease would be short.
+// Were a step's time older than a version that it has seen, the wait for a lease without that version would be short.
 func TestAStepKnowsNothingNewerThanItsTime(t *testing.T) {
 	s := upgraded(t)
 	s.run(timing.Renew)
-	ask := wire.Marshal(&message{Epoch: s.state.Ledger().Epoch(), Ask: &renewalBatch{}})
-	out := s.Step(func() time.Time {
+	s.Step(func() time.Time {
 		s.apply(&state.Command{Rollout: new(rollout.Command)})
-		if err := s.Hear(s.now, 2, ask); err != nil {
-			t.Error(err)
-		}
 		return s.now
 	}, 1, 1)
 	if s.tracker.Version() == s.state.Ledger().Version() {
 		t.Error("the step knows of a command that was applied after it had read its clock")
-	}
-	if next := s.Step(func() time.Time { return s.now }, 1, 1); out.Read != nil || next.Read == nil {
-		t.Errorf("a request that came after the clock was read: noted by that step %v, by the next %v", out.Read != nil, next.Read != nil)
 	}
 }
 

@@ -95,9 +95,7 @@ func (r *region) settle() {
 	}
 	var effects Effects
 	timed(&r.inStep, func() { effects = r.step() })
-	if effects.Read != nil {
-		_ = r.Hear(r.now, 1, r.Confirm(effects.Read, 1)[1])
-	}
+	timed(&r.inStep, func() { r.renew() })
 	if effects.Lead != nil {
 		r.apply(effects.Lead)
 	}

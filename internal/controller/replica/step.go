@@ -58,25 +58,15 @@ type Effects struct {
 	Lead    *state.Command
 	// ToLeader and ToOthers go to other replicas' Hear.
 	ToLeader, ToOthers []byte
-	// Read, unless nil, is given to Confirm after a read that began later, and that this replica confirmed as leader.
-	Read *Read
 	// Backlog, unless nil, is for the scheduler.
 	Backlog *scheduler.Backlog
 	// Again is when Step must next be called, if WantStep does not come first.
 	Again time.Time
 }
 
-// Read is the batches of requests that the leader has noted.
-type Read struct {
-	term    uint64
-	epoch   id.Epoch
-	batches map[Peer][]renewalReply
-}
-
-// Step passes acknowledgements and requests on and, on the leader, plans what to log. One goroutine calls it,
+// Step passes acknowledgements on, proposes what hosts ask for and, on the leader, plans what to log. One goroutine calls it,
 // with the leader and its term as consensus has them. It takes a clock, which it reads once it has the newest edition.
 func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects {
-	r.batching.Store(false)
 	tidings, messages := r.tidings.take(), r.inbox.take()
 	r.tracking.Lock()
 	r.follow()
@@ -89,28 +79,34 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 	}
 	r.hearEarly()
 	if leader != 0 {
-		r.greet(now, term)
+		r.stepper.greet(term)
 	}
 	for _, m := range messages {
 		r.hearReport(m)
 	}
-	ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
-	if len(r.renewals.asked) > 0 {
-		r.batching.Store(true)
-	}
-	out, boots, frozen := r.step(now, leader, ask, messages), r.boots(), r.edition.state
+	out, boots, frozen, batches := r.step(now, leader, messages), r.boots(), r.edition.state, r.takeBatches(now)
 	starting, reports, resigned := r.startFirst(now, leader, &out), r.stepper.reports, r.stepper.resigned
 	r.stepper.reports, r.stepper.resigned = nil, nil
 	r.tracking.Unlock()
-	if starting {
-		return out
+	if !starting {
+		out.Propose = r.consider(now, frozen, batches, reports, resigned, boots)
 	}
+	for _, m := range messages {
+		for _, a := range m.Answers {
+			r.confirm(m.Epoch, a)
+		}
+	}
+	return out
+}
 
-	r.clocks.read(now, frozen, requests)
-	// No answer to the batch can come before this returns.
-	for i := range requests {
-		if requests[i].Request != nil {
-			r.proposals.consider(now, frozen, &requests[i], boots)
+// consider returns the commands that hosts have asked for.
+func (r *Replica) consider(now time.Time, frozen *state.State, batches []batch, reports []*hostReport, resigned []rollout.Resignation, boots int) []state.Command {
+	for _, b := range batches {
+		r.clocks.read(b.sentAt, frozen, b.requests)
+		for i := range b.requests {
+			if b.requests[i].Request != nil {
+				r.proposals.consider(now, frozen, &b.requests[i], boots)
+			}
 		}
 	}
 	for _, report := range reports {
@@ -119,8 +115,7 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 	for i := range resigned {
 		r.proposals.considerResignation(frozen, &resigned[i])
 	}
-	out.Propose = r.proposals.take()
-	return out
+	return r.proposals.take()
 }
 
 // follow brings the tracker up to the newest edition.
@@ -131,7 +126,7 @@ func (r *Replica) follow() {
 }
 
 func (r *Replica) takeIn(e *edition) {
-	// A request for a session that the tracker lacked was not noted. So the session must be seen no earlier than any step so far.
+	// The tracker's times must not run backwards.
 	now := e.at
 	if r.steppedAt.After(now) {
 		now = r.steppedAt
@@ -139,8 +134,8 @@ func (r *Replica) takeIn(e *edition) {
 	ledger := e.state.Ledger()
 	r.edition = e
 	if e.fresh {
-		r.tracker, r.hosts, r.stepper, r.renewals = rollout.NewTracker(now, ledger), nil, stepper{}, renewals{count: r.renewals.count}
-		r.zones = zoneSizes{}
+		r.book.Store(nil) // The next counts every lease as granted at its own beginning, which must be later than any note in this one.
+		r.tracker, r.hosts, r.stepper, r.zones = rollout.NewTracker(now, ledger), nil, stepper{}, zoneSizes{}
 		r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
 	} else {
 		r.tracker.Applied(now, ledger, &e.events)
@@ -158,14 +153,20 @@ func (r *Replica) setRole(now time.Time, leader Peer, term uint64) {
 	r.leads.Store(leader == r.cfg.Self)
 	if leader != r.cfg.Self {
 		s.leading = nil
-	} else if s.leading == nil || s.leading.term != term {
-		s.leading = &leaderState{term: term, leases: lease.NewLeader(now, term, r.tracker), followers: followers{}}
+		r.book.Store(nil)
+		return
 	}
+	if s.leading == nil || s.leading.term != term {
+		s.leading = &leaderState{term: term, leases: lease.NewLeader(now, term, r.tracker), followers: followers{}}
+		r.book.Store(s.leading.leases.Book())
+		r.cfg.WantRenew()
+	}
+	s.leading.leases.Follow(now)
 }
 
-func (r *Replica) step(now time.Time, leader Peer, ask *renewalBatch, messages []*message) (out Effects) {
+func (r *Replica) step(now time.Time, leader Peer, messages []*message) (out Effects) {
 	s := &r.stepper
-	toLeader := &message{from: r.cfg.Self, came: now, Epoch: r.edition.epoch, report: s.forLeader, Ask: ask}
+	toLeader := &message{from: r.cfg.Self, came: now, Epoch: r.edition.epoch, report: s.forLeader}
 	toOthers := &message{Epoch: r.edition.epoch, ToAll: true}
 	if s.leading != nil {
 		r.hearReport(toLeader)
@@ -173,10 +174,10 @@ func (r *Replica) step(now time.Time, leader Peer, ask *renewalBatch, messages [
 	}
 	for _, m := range messages {
 		if m.Epoch == r.edition.epoch {
-			r.hear(now, m, toLeader, &out)
+			r.hear(now, m, toLeader)
 		}
 	}
-	if s.leading == nil && leader != 0 && (!toLeader.empty() || toLeader.Ask != nil || toLeader.Echo != nil) {
+	if s.leading == nil && leader != 0 && (!toLeader.empty() || toLeader.Echo != nil) {
 		out.ToLeader = wire.Marshal(toLeader)
 	}
 	s.forLeader = report{}
@@ -201,18 +202,12 @@ func (r *Replica) step(now time.Time, leader Peer, ask *renewalBatch, messages [
 	if !toOthers.empty() || toOthers.Beat != nil || toOthers.Hears != nil {
 		out.ToOthers = wire.Marshal(toOthers)
 	}
-	if next := r.renewals.sentAt.Add(timing.Batch); len(r.renewals.asked) > 0 && next.Before(out.Again) {
-		out.Again = next
-	}
 	out.Backlog = r.reportBacklog(now)
 	return out
 }
 
-func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
+func (r *Replica) hear(now time.Time, m, toLeader *message) {
 	leading := r.stepper.leading
-	for _, a := range m.Answers {
-		r.confirm(now, a)
-	}
 	if m.Hears != nil {
 		r.stepper.hearShared(m)
 	}
@@ -224,23 +219,8 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 			r.appendMissed(&toLeader.report, now, m.Beat.Stuck)
 		}
 	}
-	if leading == nil {
-		return
-	}
-	if m.Echo != nil && m.Echo.Term == leading.term {
+	if leading != nil && m.Echo != nil && m.Echo.Term == leading.term {
 		leading.followers.hear(m.from, m.Echo)
-	}
-	if m.Ask != nil {
-		reply := renewalReply{ID: m.Ask.ID}
-		for _, q := range m.Ask.Requests {
-			if leading.leases.Note(now, q) {
-				reply.Doubted = append(reply.Doubted, q.Host)
-			}
-		}
-		if out.Read == nil {
-			out.Read = &Read{leading.term, m.Epoch, map[Peer][]renewalReply{}}
-		}
-		out.Read.batches[m.from] = append(out.Read.batches[m.from], reply)
 	}
 }
 
@@ -251,7 +231,7 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 		return false
 	}
 	*last, r.stepper.down = *b, nil
-	was, is := r.orders.Load(), &orders{b.senders, b.Prompt, slices.Contains(b.Leaving, r.cfg.Self)}
+	was, is := r.orders.Load(), &orders{b.senders, slices.Contains(b.Leaving, r.cfg.Self)}
 	if b.Live == nil {
 		is.senders = was.senders
 	}
@@ -266,7 +246,6 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 // orders is what lanes need of the latest beat.
 type orders struct {
 	senders
-	prompt bool
 	// released says that the leader knows that this replica is about to stop.
 	released bool
 }
@@ -307,7 +286,6 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 	if now.Sub(leading.beatAt) >= timing.Beat {
 		b = &heartbeat{Term: leading.term, At: now.UnixNano(), Version: r.tracker.Version(), Spread: r.spread(now, senders{})}
 		leading.leases.Review(now, &cmd)
-		b.Prompt = leading.leases.Prompt(now)
 		if now.Sub(leading.stuckAt) >= timing.StepIn {
 			b.Stuck, leading.stuckAt = leading.leases.Stuck(now, max(timing.Retry, 2*patience(r.Trip()))), now
 			b.Countdowns = r.tracker.Countdowns(now)
@@ -338,21 +316,4 @@ func (r *Replica) refused() {
 		leading.planner.Refused(r.steppedAt)
 		leading.leases.Refused()
 	}
-}
-
-// Confirm returns the answers, for each replica's Hear, to the batches of a read that this one confirmed as leader of a term.
-func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
-	e, payloads := r.newest.Load(), map[Peer][]byte{}
-	if term != read.term || e.epoch != read.epoch {
-		return nil
-	}
-	for peer, batches := range read.batches {
-		m := message{Epoch: read.epoch}
-		for _, reply := range batches {
-			reply.Version, reply.Term = e.version, term
-			m.Answers = append(m.Answers, reply)
-		}
-		payloads[peer] = wire.Marshal(&m)
-	}
-	return payloads
 }

@@ -16,7 +16,6 @@ type tidings struct {
 	awaited, others rollout.Tallies
 	whole           []wholeAck
 
-	asked    []request
 	reports  []*hostReport
 	resigned []rollout.Resignation
 	// answered says that a host has acknowledged a recent update of this replica's.
@@ -58,12 +57,12 @@ func (l *Lane) note(host id.Host, slot int32, a *wire.Ack, awaited bool) {
 // tellStep posts the tidings. To wake a goroutine costs more than all the rest, so Step is left asleep for what can wait.
 func (l *Lane) tellStep(now time.Time) {
 	t, r := l.tidings, l.replica
-	if len(t.awaited)+len(t.others)+len(t.whole)+len(t.asked)+len(t.reports)+len(t.resigned) == 0 {
+	if len(t.awaited)+len(t.others)+len(t.whole)+len(t.reports)+len(t.resigned) == 0 {
 		return
 	}
 	t.epoch, t.at, l.tidings = l.edition.epoch, now, tidings{}
 	r.tidings.post(t)
-	if t.urgent || len(t.asked) > 0 && !r.batching.Swap(true) {
+	if t.urgent {
 		l.cfg.WantStep()
 	}
 }
@@ -90,9 +89,6 @@ func (r *Replica) hearTidings(t *tidings) {
 	}
 	if s.leading == nil {
 		s.forLeader.Tallies.Join(t.awaited)
-	}
-	for _, q := range t.asked {
-		r.renewals.ask(q, len(r.hosts))
 	}
 	s.reports, s.resigned = append(s.reports, t.reports...), append(s.resigned, t.resigned...)
 }

@@ -2,8 +2,10 @@ package lease
 
 import (
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // spared returns a witness that knows session 5 of host 1 as live at version 10, and has skipped the fences up to 20.
@@ -16,8 +18,11 @@ func spared() *Witness {
 }
 
 func vouchesFor(w *Witness, session id.Session) bool {
-	_, vouches := w.Asked(start, 1, session, true)
-	return vouches
+	return w.Asked(start, 1, askFor(session, start, 0), true)
+}
+
+func askFor(session id.Session, at time.Time, waited time.Duration) *wire.Ask {
+	return &wire.Ask{Vouch: wire.Vouch{Request: wire.RequestID{At: at.UnixNano()}, Session: session}, Waited: waited}
 }
 
 func TestAWitnessAcknowledgesNoFenceThatItHasSkipped(t *testing.T) {

@@ -17,24 +17,29 @@ type Holder struct {
 	// Seated says that the host is a witness, and so asks more often.
 	Seated bool
 
-	// Due is when to ask next. tries counts the requests since the last answer.
-	Due   time.Time
-	tries int
-	// missed counts those since a replica's last answer. Vouches do not end the search for one.
+	// Due is when to ask next. tries counts the requests since the last answer, of which the last was made at last.
+	Due, last time.Time
+	tries     int
+	// missed counts those since a replica last served the host in full. Vouches do not end the search for one.
 	missed int
-	// These are when the host asked for its newest lease, for its newest from a replica, and for its newest answer.
-	from, granted, answered time.Time
+	// These are when the host asked for its newest lease, for the newest grant that it has heard, for the newest
+	// that was waived, for the newest that a replica served in full, and for the newest that ended its repeats.
+	from, heard, waived, served, settled time.Time
 	// began is when it first asked, and waiting when it first did since it last heard an answer, or zero.
 	began, waiting time.Time
 	// took is how long the first answer from a replica took, to the newest request that has had one, made at timed.
 	took  time.Duration
 	timed time.Time
+	// lag is how long after its request the last grant was of use.
+	lag time.Duration
+	// relay is the seat that passes the next request on.
+	relay int
 	// vouched is, for each seat of the panel, when the host made the newest request that it vouched for.
 	vouched []time.Time
 	// appealed is when it first asked the witnesses, since it has been waiting. replies has each seat's latest.
 	appealed time.Time
 	replies  map[int]reply
-	// doubted says that it has seemed deaf since the last Ungranted.
+	// doubted says that it has seemed deaf since it was last Refused.
 	doubted bool
 }
 
@@ -43,7 +48,7 @@ type reply struct{ asked, came time.Time }
 
 // NewHolder returns one that asks at once. Answers to any other's requests mean nothing to it.
 func NewHolder(rand *rand.Rand) *Holder {
-	return &Holder{salt: rand.Uint64(), rand: rand, replies: map[int]reply{}}
+	return &Holder{salt: rand.Uint64(), rand: rand, relay: rand.IntN(rollout.PanelSize), replies: map[int]reply{}}
 }
 
 // Attempt says whom to send a request to.
@@ -51,36 +56,69 @@ type Attempt struct {
 	ID wire.RequestID
 	// Replica counts on from the one that served the host last.
 	Replica int
-	// Witnesses says to ask the panel too.
+	// Witnesses says to ask the panel too, as the host has been doing for Waited.
 	Witnesses bool
-	// Overdue says that a whole renewal has brought no grant that the host could use.
+	Waited    time.Duration
+	// Overdue says that a whole renewal has brought no answer that the host could use.
 	Overdue bool
 	// Unanswered is the request's.
 	Unanswered time.Duration
 }
 
 // Ask arms a lease that runs from now. While no answer comes, attempts try other replicas, and then the witnesses too.
+// They come ever less often, and never sooner than an answer can be expected, or a slow cluster would be asked more than a quick one.
 func (h *Holder) Ask(now time.Time) Attempt {
-	a := Attempt{ID: wire.RequestID{Salt: h.salt, At: now.UnixNano()}, Replica: h.missed, Witnesses: h.tries >= 2}
+	a := Attempt{ID: wire.RequestID{Salt: h.salt, At: now.UnixNano()}, Replica: h.missed}
 	if h.began.IsZero() {
 		h.began = now
 	}
 	if h.waiting.IsZero() {
 		h.waiting = now
 	}
-	if a.Witnesses && h.appealed.Before(h.waiting) {
-		h.appealed = now
-	}
 	a.Unanswered = now.Sub(h.waiting)
-	a.Overdue = now.Sub(later(h.began, h.granted)) > timing.Renew*3/2
-	first := timing.Retry
-	if !h.Seated && now.Sub(h.timed) < timing.Lease { // an answer from before an outage says nothing of the replicas that end it
-		first = max(first, 2*h.took) // or thousands of hosts would multiply their requests just as replicas became slow
+	a.Overdue = now.Sub(later(h.began, h.served)) > timing.Renew*3/2
+	// A host whose lease came from the witnesses expects no replica to answer.
+	if a.Witnesses = h.tries >= 2 || h.tries == 1 && a.Unanswered >= timing.MaxRetry || h.from.After(h.heard); a.Witnesses {
+		if h.appealed.Before(h.waiting) {
+			h.appealed = now
+		}
+		a.Waited = time.Duration(now.UnixNano() - h.appealed.UnixNano())
 	}
-	h.Due = now.Add(timing.Backoff(first, h.tries/2, timing.MaxRetry))
-	h.tries, h.missed = h.tries+1, h.missed+1
+	longest, late := timing.Renew, time.Duration(0)
+	if h.Seated {
+		longest = timing.MaxRetry
+	}
+	if !h.Due.IsZero() { // a host that is late to ask is as late to read
+		late = min(2*now.Sub(h.Due), timing.Renew/2)
+	}
+	h.Due = now.Add(min(max(timing.Backoff(timing.Retry, h.tries/2, longest), h.expected(now, h.took), late), longest))
+	h.last, h.tries, h.missed = now, h.tries+1, h.missed+1
 	return a
 }
+
+// expected is how long to wait for something that took a time, up to a whole period. What took long before an outage says nothing of the replicas that end it.
+func (h *Holder) expected(now time.Time, took time.Duration) time.Duration {
+	if now.Sub(h.timed) >= timing.Lease {
+		return 0
+	}
+	return min(2*took, h.period())
+}
+
+func (h *Holder) period() time.Duration {
+	if h.Seated {
+		return timing.WitnessRenew
+	}
+	return timing.Renew
+}
+
+// Relay picks the one seat that passes an attempt on to a replica: the last to bring an answer, and then the others in turn.
+func (h *Holder) Relay(seats int) int {
+	h.relay++
+	return (h.relay - 1) % seats
+}
+
+// RelayedBy says that a seat has brought a replica's answer.
+func (h *Holder) RelayedBy(seat int) { h.relay = seat }
 
 // Hurry asks at once, unless a request is already being repeated.
 func (h *Holder) Hurry() {
@@ -94,8 +132,24 @@ func (h *Holder) Asked(request wire.RequestID) (time.Time, bool) {
 	return time.Unix(0, request.At), request.Salt == h.salt
 }
 
-// Time notes how long a replica has taken to answer.
-func (h *Holder) Time(now, asked time.Time) {
+// Heard takes a grant as it comes, which may be long before its version. The witnesses can add nothing to that.
+// While the lease has long to run, the version is worth waiting for. Otherwise the host asks again, for that or for a waiver.
+func (h *Holder) Heard(now, asked time.Time) (newest bool) {
+	if !asked.After(h.heard) {
+		return false
+	}
+	h.heard, h.tries = asked, 0
+	h.time(now, asked)
+	if asked.Sub(h.from) < timing.Renew*3/2 {
+		h.settle(now, asked)
+	} else {
+		h.Due = h.last.Add(min(max(timing.MaxRetry, h.expected(now, h.lag)), h.period()))
+	}
+	return true
+}
+
+// time notes how long a replica has taken to answer.
+func (h *Holder) time(now, asked time.Time) {
 	if asked.After(h.timed) {
 		h.timed, h.took, h.waiting = asked, now.Sub(asked), time.Time{}
 	}
@@ -116,17 +170,35 @@ func (h *Holder) Proposed(now, asked time.Time) {
 }
 
 // Granted takes a replica's grant, once the filter holds the version that came with it. It returns the lease's end.
-func (h *Holder) Granted(asked time.Time) time.Time {
-	until := h.extend(asked)
-	if asked.After(h.granted) {
-		h.granted, h.missed = asked, h.tries
-	}
+func (h *Holder) Granted(now, asked time.Time) time.Time {
+	until := h.extend(now, asked)
+	h.lag = now.Sub(asked)
+	h.serve(asked)
 	return until
+}
+
+// Waived takes a grant that needs no version. It returns the lease's end.
+func (h *Holder) Waived(now, asked time.Time) time.Time {
+	h.waived = later(h.waived, asked)
+	return h.extend(now, asked)
+}
+
+// Updated takes the update that a replica sends after its grant. If the grant was waived, that replica can do no more for the host.
+func (h *Holder) Updated(asked time.Time) {
+	if !asked.After(h.waived) {
+		h.serve(asked)
+	}
+}
+
+func (h *Holder) serve(asked time.Time) {
+	if asked.After(h.served) {
+		h.served, h.missed = asked, h.tries
+	}
 }
 
 // Vouched takes the vouch of one of a panel's seats. It returns the lease's end, if the vouch moves that.
 // Vouches for different requests add up: the lease runs from the oldest request among a majority.
-func (h *Holder) Vouched(seat, seats int, asked time.Time) (time.Time, bool) {
+func (h *Holder) Vouched(now time.Time, seat, seats int, asked time.Time) (time.Time, bool) {
 	if len(h.vouched) != seats {
 		h.vouched = make([]time.Time, seats)
 	}
@@ -135,7 +207,7 @@ func (h *Holder) Vouched(seat, seats int, asked time.Time) (time.Time, bool) {
 	if !from.After(h.from) {
 		return time.Time{}, false
 	}
-	return h.extend(from), true
+	return h.extend(now, from), true
 }
 
 // NewPanel forgets the vouches of the last one.
@@ -175,47 +247,39 @@ func (h *Holder) SeemsDeaf(now time.Time, seats int) bool {
 	return heard < rollout.Majority(seats)
 }
 
-// Ungranted takes a replica's answer that has no grant for the session. The host asks again at once
+// Refused takes the leader's refusal, which no witness should make up for. The host asks again at once
 // if the request lacked the leader's term, which it now has, or if it seemed deaf, which it is not.
-func (h *Holder) Ungranted(now, asked time.Time, newTerm bool) {
-	if (h.doubted || newTerm) && asked.After(h.timed) {
-		h.Time(now, asked)
+func (h *Holder) Refused(now, asked time.Time, newTerm bool) {
+	if !asked.After(h.timed) {
+		return
+	}
+	if h.time(now, asked); h.doubted || newTerm {
 		h.doubted, h.Due = false, time.Time{}
 		h.missed = max(h.missed-1, 0) // which picks the same replica again
 	}
 }
 
-func (h *Holder) extend(from time.Time) time.Time {
+func (h *Holder) extend(now, from time.Time) time.Time {
 	if from.After(h.from) {
 		h.from, h.waiting = from, time.Time{}
-		h.settle(from)
+		h.settle(now, from)
 	}
 	return from.Add(timing.Lease)
 }
 
-// Promised takes a grant whose version a round will bring. While the lease has long to run, that is worth waiting for.
-func (h *Holder) Promised(asked time.Time) {
-	if asked.Sub(h.from) < timing.Late {
-		h.settle(asked)
-		h.missed = h.tries
-	}
-}
-
-// settle ends the repeats of a request that was made at a time.
-func (h *Holder) settle(asked time.Time) {
-	if !asked.After(h.answered) {
+// settle ends the repeats of a request that was made at a time. A later one that is on its way is given the time that this one took.
+func (h *Holder) settle(now, asked time.Time) {
+	if !asked.After(h.settled) {
 		return
 	}
-	period := timing.Renew
-	if h.Seated {
-		period = timing.WitnessRenew
-	}
 	// The jitter keeps hosts that started together from asking together for ever.
-	h.answered, h.tries, h.Due = asked, 0, asked.Add(period-time.Duration(h.rand.Int64N(int64(period/10))))
+	jitter := time.Duration(h.rand.Int64N(int64(h.period() / 10)))
+	due := later(asked.Add(h.period()), h.last.Add(h.expected(now, now.Sub(asked))))
+	h.settled, h.tries, h.Due = asked, 0, due.Add(-jitter)
 }
 
 // Unserved reports whether a witness's own requests find no replica, so that it need not relay another host's.
-func (h *Holder) Unserved(now time.Time) bool { return now.Sub(h.granted) > timing.WitnessSilence }
+func (h *Holder) Unserved(now time.Time) bool { return now.Sub(h.heard) > timing.WitnessSilence }
 
 // Probe has a witness ask at once, unless it is waiting for an answer, so that Unanswered will soon tell.
 func (h *Holder) Probe() {

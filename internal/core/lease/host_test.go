@@ -18,18 +18,21 @@ var start = time.Unix(1e9, 0)
 func TestAHolderTriesOtherReplicasAndThenTheWitnesses(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	h, now := NewHolder(r), start
-	var last Attempt
+	last, gap := Attempt{}, timing.Retry
 	for i := range 20 {
-		if last = h.Ask(now); last.Replica != i || last.Witnesses != (i >= 2) || h.Due.Sub(now) < timing.Retry || h.Due.Sub(now) > timing.MaxRetry {
+		if last = h.Ask(now); last.Replica != i || last.Witnesses != (i >= 2) || h.Due.Sub(now) < gap || h.Due.Sub(now) > timing.Renew {
 			t.Fatalf("attempt %d is %+v, and the next is due in %v", i, last, h.Due.Sub(now))
 		}
-		now = h.Due
+		now, gap = h.Due, h.Due.Sub(now)
+	}
+	if gap != timing.Renew {
+		t.Errorf("a host that nobody answers goes on asking every %v", gap)
 	}
 	if _, own := NewHolder(r).Asked(last.ID); own {
 		t.Error("another holder takes the request for its own")
 	}
 	asked, own := h.Asked(last.ID)
-	if until := h.Granted(asked); !own || !until.Equal(asked.Add(timing.Lease)) || h.Due.Sub(asked) > timing.Renew || h.Ask(h.Due).Replica != 0 {
+	if until := h.Granted(asked, asked); !own || !until.Equal(asked.Add(timing.Lease)) || h.Due.Sub(asked) > timing.Renew || h.Ask(h.Due).Replica != 0 {
 		t.Errorf("asked at %v, leased until %v", asked, until)
 	}
 }
@@ -42,7 +45,7 @@ func TestVouchesDoNotEndTheSearchForAReplica(t *testing.T) {
 			t.Fatalf("attempt %d is %+v", i, a)
 		}
 		if a.Witnesses {
-			h.Vouched(0, 1, now)
+			h.Vouched(now, 0, 1, now)
 		}
 		now = h.Due
 	}
@@ -60,7 +63,7 @@ func TestALeaseRunsFromTheOldestRequestThatAMajorityVouchedFor(t *testing.T) {
 				clear(vouched)
 			}
 			seat, asked := r.IntN(seats), start.Add(time.Duration(i-r.IntN(10))*time.Second)
-			if end, ok := h.Vouched(seat, seats, asked); ok {
+			if end, ok := h.Vouched(asked, seat, seats, asked); ok {
 				until = end
 			}
 			vouched[seat] = later(vouched[seat], asked)
@@ -82,28 +85,35 @@ func entry(h id.Host, s id.Session) []wire.Entry {
 
 func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
 	w, now := NewWitness(10, start), start
-	expect := func(why string, session id.Session, unserved, relay, vouch bool) {
+	waited := time.Duration(0)
+	expect := func(why string, session id.Session, unserved, vouch bool) {
 		t.Helper()
-		if r, v := w.Asked(now, 1, session, unserved); r != relay || v != vouch {
-			t.Errorf("%s: relays %v, vouches %v", why, r, v)
+		if v := w.Asked(now, 1, askFor(session, now, waited), unserved); v != vouch {
+			t.Errorf("%s: vouches %v", why, v)
 		}
 	}
 	w.Inform(10, entry(1, 5))
-	expect("before its own renewal", 5, true, false, false)
+	expect("before its own renewal", 5, true, false)
 	w = NewWitness(10, start)
 	w.Renewed(0)
-	expect("without the roster", 5, true, false, false)
+	expect("without the roster", 5, true, false)
 	w.Inform(10, entry(1, 5))
-	expect("at first", 5, false, true, false)
-	now = now.Add(timing.WitnessSilence)
-	expect("unanswered", 5, false, true, true)
-	w.Answered(1)
-	expect("answered", 5, false, true, false)
-	expect("itself unserved", 5, true, false, true)
-	expect("an earlier session", 4, true, false, false)
-	expect("a session newer than its head", 11, true, false, true)
+	expect("at first", 5, false, false)
+	now, waited = now.Add(timing.WitnessSilence), timing.WitnessSilence
+	expect("unanswered", 5, false, true)
+	stray := askFor(5, now, waited)
+	now, waited = now.Add(timing.Retry), 0
+	expect("answered since", 5, false, false)
+	for range 3 {
+		if now = now.Add(timing.Renew); w.Asked(now, 1, stray, false) {
+			t.Error("it vouches for a stray copy of a request")
+		}
+	}
+	expect("itself unserved", 5, true, true)
+	expect("an earlier session", 4, true, false)
+	expect("a session newer than its head", 11, true, true)
 	w.Update(12, entry(1, 0))
-	expect("fenced", 11, true, false, false)
+	expect("fenced", 11, true, false)
 }
 
 func TestARosterDoesNotUndoALaterFence(t *testing.T) {
@@ -111,7 +121,7 @@ func TestARosterDoesNotUndoALaterFence(t *testing.T) {
 	w.Renewed(0)
 	w.Update(11, entry(1, 0))
 	w.Inform(10, entry(1, 5))
-	if _, vouches := w.Asked(start, 1, 5, true); vouches {
+	if vouchesFor(w, 5) {
 		t.Error("it vouches for a session whose fence it has acknowledged")
 	}
 }
@@ -131,7 +141,7 @@ func TestAWitnessNeverReportsAVouchAsOlderThanItIs(t *testing.T) {
 			head++
 			live[host] = id.Session(head) * id.Session(r.IntN(2))
 			w.Update(head, entry(host, live[host]))
-		} else if _, ok := w.Asked(now, host, live[host], true); ok {
+		} else if w.Asked(now, host, askFor(live[host], now, 0), true) {
 			vouched[live[host]] = now
 		}
 		if i%100 != 0 {

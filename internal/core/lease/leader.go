@@ -24,7 +24,11 @@ type Leader struct {
 	ledger  *rollout.Ledger
 	// elected is no earlier than any grant of an earlier leader.
 	elected time.Time
-	term    uint64
+	book    *Book
+	// early are its notes for sessions that the tracker has yet to see.
+	early []note
+	// demanded says since when this leader's grants have needed each version. An earlier leader's may have needed none.
+	demanded rollout.Timeline
 	// witnesses has the latest word from each seat, and lastWords the latest that it gave on being unseated.
 	witnesses, lastWords map[rollout.Seat]*witnessReport
 	dependants           map[rollout.Seat]dependants
@@ -61,47 +65,22 @@ func (t *witnessReport) lastFor(v *rollout.View) time.Time { return later(t.rece
 // NewLeader starts a term. It is called once the election is won.
 func NewLeader(now time.Time, term uint64, t *rollout.Tracker) *Leader {
 	return &Leader{
-		tracker: t, ledger: t.Ledger(), elected: now, term: term, witnessesMissed: now, reviewed: now,
+		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
+		book: &Book{term: term, elected: now}, demanded: rollout.NewTimeline(now, t.Version()),
 		witnesses: map[rollout.Seat]*witnessReport{}, lastWords: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
 		oldSecrets: disused{}, oldNATs: disused{}, fencing: proposed{}, losing: proposed{},
 	}
 }
 
-// Renewal is what the leader needs of a wire.Request.
-type Renewal struct {
-	_       struct{} `cbor:",toarray"`
-	Host    id.Host
-	Session id.Session
-	// Asked is on the host's clock.
-	Asked      int64
-	Unanswered time.Duration
-	RoundTrip  time.Duration
-	Term       uint64
-}
+// Book is the leader's only way to grant a lease.
+func (l *Leader) Book() *Book { return l.book }
 
-// Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
-// A request no newer than one already noted gives no later lease, so a replay adds to no wait. One that is doubted is not noted, and must not be granted.
-func (l *Leader) Note(now time.Time, r Renewal) (doubted bool) {
-	slot, ok := l.tracker.SlotOf(r.Host)
-	if !ok {
-		return false
+// Follow must come soon after the tracker has moved on, with a time since the book could see as much.
+func (l *Leader) Follow(now time.Time) {
+	if v := l.tracker.Version(); v > l.demanded.Version() {
+		l.demanded.Add(now, v)
 	}
-	if v := l.tracker.Latest(slot); v != nil && v.ID == r.Session && v.FencedAt == 0 && (v.Granted.IsZero() || r.Asked > v.Asked) {
-		// The network may have kept it since before the election, and its host may have fallen silent since.
-		if r.Term != l.term && now.Sub(l.elected) > firstHeard {
-			return true
-		}
-		v.Granted, v.Asked = now, r.Asked
-		v.RoundTrip = r.RoundTrip
-		l.readings.add(now, v.Token, r.Asked) // any host may be given a seat
-		l.answered = rollout.Grown(l.answered, slot)
-		l.answered[slot] = now.Add(-r.Unanswered)
-	}
-	return false
 }
-
-// firstHeard is how soon a new leader hears a host that is asking. Until then, a request need not repeat its term.
-const firstHeard = timing.Renew * 3 / 2
 
 // Hear takes a witness's acknowledgement of the fences up to head. Time that it spent on its way only makes vouches look later.
 func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouches) {
@@ -144,6 +123,7 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 		l.witnessesMissed = now
 	}
 	l.reviewed = now
+	l.collect()
 
 	var over []rollout.SessionRef
 	for _, slot := range l.tracker.Fenced() {
@@ -161,6 +141,7 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 		l.scan(now)
 	}
 	cmd.Fences = l.fencing.next(now, l.fences(now), math.MaxInt)
+	l.instruct(now, cmd.Fences)
 	if l.ledger.Held() {
 		cmd.Resume = l.mayResume(now)
 	}
@@ -208,9 +189,9 @@ func (l *Leader) waitOut(now time.Time, slot int32, v *rollout.View) bool {
 	switch {
 	case over: // its loss may have to wait for those of a whole zone
 		l.tracker.Clear(slot, v, id.Forever)
-	case now.Sub(v.Vouched) >= wait:
-		// Only grants are left, and none that was made since a version's commit is of use without that version.
-		l.tracker.Clear(slot, v, l.tracker.VersionAt(now.Add(-wait)))
+	case now.Sub(later(v.Vouched, v.Waived)) >= wait:
+		// Only grants are left that are of no use without their versions.
+		l.tracker.Clear(slot, v, l.demanded.VersionAt(now.Add(-wait)))
 	}
 	return over
 }

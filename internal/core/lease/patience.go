@@ -77,9 +77,9 @@ func (l *Leader) scan(now time.Time) {
 	}
 }
 
-// Prompt reports whether a host that holds a barrier will soon be fenced for it. It is true from before the leader's
+// prompt reports whether a host that holds a barrier will soon be fenced for it. It is true from before the leader's
 // patience ends, so that such a host has as long to shed a tenant as at any other time.
-func (l *Leader) Prompt(now time.Time) bool {
+func (l *Leader) prompt(now time.Time) bool {
 	return now.Sub(later(l.massFault, l.witnessesMissed)) >= timing.Shed
 }
 
@@ -99,7 +99,8 @@ func (l *Leader) manyLiveHostsAreLate(now time.Time) bool {
 }
 
 func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
-	if l.manyLiveHostsAreLate(now) {
+	// No host can pull what it lacks, or join again, while the leader's state is behind its log.
+	if l.manyLiveHostsAreLate(now) || l.book.lag() > timing.WitnessSilence {
 		l.massFault = now
 	}
 	// The stragglers of a mass return get the time that any host gets.

@@ -62,12 +62,12 @@ func TestManyLateHostsGetThirtySecondsOnlyIfAMajorityMayBeVouchingForThem(t *tes
 func (w *world) askFor(d time.Duration, deaf bool, hosts ...id.Host) {
 	for began := w.now; w.now.Sub(began) < d; w.run(timing.Retry) {
 		for _, h := range hosts {
-			r := Renewal{Host: h, Session: w.Host(h).Latest, Asked: w.now.UnixNano()}
+			r := Renewal{Host: h}
 			if deaf {
 				r.Unanswered = w.now.Sub(began)
 			}
 			w.silent[h] = true
-			w.leader.Note(w.now, r)
+			w.renew(r)
 		}
 	}
 }
@@ -108,19 +108,19 @@ func TestAWitnessListsTheHostsThatRelyOnIt(t *testing.T) {
 	}
 	const session = 2
 	expect()
-	w.Asked(now, 7, session, true)
-	w.Asked(now, 5, session, false)
+	w.Asked(now, 7, askFor(session, now, 0), true)
+	w.Asked(now, 5, askFor(session, now, 0), false)
 	expect(7)
 	now = now.Add(timing.Retry)
-	w.Asked(now, 5, session, false)
+	w.Asked(now, 5, askFor(session, now, timing.Retry), false)
 	expect(5, 7)
-	w.Answered(5)
+	w.Asked(now, 5, askFor(0, now, timing.Retry), false) // it has found that it is deaf
 	expect(7)
 	now = now.Add(timing.Fence - timing.Retry)
 	expect()
 
 	for h := range id.Host(mostListed + 1) {
-		w.Asked(now, h+1, session, true)
+		w.Asked(now, h+1, askFor(session, now, 0), true)
 	}
 	if got := w.Dependants(now, true); got != nil {
 		t.Errorf("it lists %d of %d hosts", len(*got), mostListed+1)
@@ -132,7 +132,7 @@ func TestAWitnessCanListAllThatARegionHasLeftOnceAZoneIsLost(t *testing.T) {
 	w.Resume(nil)
 	for i := range id.Host(8000) {
 		want = append(want, i*2654435761) // ids are random
-		w.Asked(start, want[i], 2, true)
+		w.Asked(start, want[i], askFor(2, start, 0), true)
 	}
 	slices.Sort(want)
 	var got wire.Vouches

@@ -37,6 +37,7 @@ func (p proposed) next(now time.Time, due []rollout.SessionRef, most int) (fresh
 
 // Refused says that the log did not take a command.
 func (l *Leader) Refused() {
+	l.book.reprieve()
 	clear(l.fencing)
 	clear(l.losing)
 }

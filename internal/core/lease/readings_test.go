@@ -30,7 +30,7 @@ func TestAWitnessesClockNeitherShortensNorLengthensAWait(t *testing.T) {
 			run(timing.Horizon, w.Version())
 			vouched := w.now.Add(-time.Millisecond)
 			w.now = vouched
-			if _, ok := witness.Asked(clock(), 2, session, true); !ok {
+			if !witness.Asked(clock(), 2, askFor(session, clock(), 0), true) {
 				t.Fatal("the witness did not vouch")
 			}
 			w.now = w.now.Add(time.Millisecond)

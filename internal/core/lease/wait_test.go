@@ -77,7 +77,7 @@ func TestABarrierIsClearBeforeTheLeaseIsLostUnlessWitnessesVouched(t *testing.T)
 	for _, vouched := range []bool{false, true} {
 		w, v := silentHost(t)
 		w.run(3 * time.Second)
-		w.leader.Note(w.now, Renewal{Host: 12, Session: w.Host(12).Latest, Asked: w.now.UnixNano()})
+		w.renew(Renewal{Host: 12})
 		wait := lease - 3*time.Second
 		if vouched {
 			w.vouch(1, 3, 5)

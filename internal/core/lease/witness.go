@@ -22,7 +22,7 @@ type Witness struct {
 	ended   []vouch
 	// forgotten is no earlier than any vouch that is in neither.
 	forgotten time.Time
-	relayed   map[id.Host]relayed
+	appeals   map[id.Host]appeal
 	// askedAt is when any host last asked.
 	askedAt time.Time
 	// unseatedAt and unseated are the version and the time of the latest Unseat.
@@ -35,15 +35,24 @@ type vouch struct {
 	at      time.Time
 }
 
-// relayed is a run of requests that no replica has answered.
-type relayed struct{ first, last time.Time }
+// appeal is a run of one host's requests, in which it has heard no replica.
+type appeal struct {
+	// began and first are on the host's clock: when the run began, and when it made the first request that came here.
+	began, first int64
+	last         time.Time
+	// repeated says that the last request was not the first, and wanted a vouch.
+	repeated bool
+}
+
+// appealGap is more than a host leaves between two requests.
+const appealGap = timing.Renew * 3 / 2
 
 // mostListed keeps an acknowledgement within a datagram.
 const mostListed = 256
 
 // NewWitness returns one that knows no session. Earlier agents on this machine vouched no later than forgotten.
 func NewWitness(head id.Version, forgotten time.Time) *Witness {
-	return &Witness{fences: noFences(head), vouched: map[id.Host]vouch{}, relayed: map[id.Host]relayed{}, forgotten: forgotten}
+	return &Witness{fences: noFences(head), vouched: map[id.Host]vouch{}, appeals: map[id.Host]appeal{}, forgotten: forgotten}
 }
 
 // Informed reports whether the witness knows of enough fences to vouch.
@@ -132,27 +141,34 @@ func (w *Witness) settle(host id.Host) {
 	}
 }
 
-// Asked says what to do with a host's request: pass it on to a replica, vouch for it, both or neither.
-// Vouching is the last resort, since it lengthens the wait for that host. unserved is the witness's Holder.Unserved.
+// Asked reports whether to vouch for a host. That is the last resort, since it lengthens the wait for that host.
+// unserved is the witness's Holder.Unserved. Otherwise the host must have gone on asking, and heard no replica, for timing.WitnessSilence.
 // Before a vouch leaves, the caller must have stored a time no earlier than now for the next agent's NewWitness.
-func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserved bool) (relay, vouches bool) {
-	run := w.relayed[host]
-	if now.Sub(run.last) > 2*timing.MaxRetry {
-		run.first = now
-	}
-	w.relayed[host], w.askedAt = relayed{run.first, now}, now
-	if !w.renewed || !w.Informed() || session == 0 || w.fences.has(host, session) || !unserved && now.Sub(run.first) < timing.WitnessSilence {
-		return !unserved, false
+func (w *Witness) Asked(now time.Time, host id.Host, ask *wire.Ask, unserved bool) bool {
+	session, waited := ask.Session, w.appealed(now, host, ask)
+	if !w.renewed || !w.Informed() || session == 0 || w.fences.has(host, session) || !unserved && waited < timing.WitnessSilence {
+		return false
 	}
 	if last, ok := w.vouched[host]; ok && last.session != session {
 		w.ended = append(w.ended, last)
 	}
 	w.vouched[host] = vouch{session, now}
-	return !unserved, true
+	return true
 }
 
-// Answered says that a replica has settled a host's request through this witness.
-func (w *Witness) Answered(host id.Host) { delete(w.relayed, host) }
+// appealed returns for how long the witness has seen a host's present run of requests. A stray copy of an old one shows no such time.
+func (w *Witness) appealed(now time.Time, host id.Host, ask *wire.Ask) time.Duration {
+	run, began := w.appeals[host], ask.Request.At-int64(ask.Waited)
+	switch w.askedAt = now; {
+	case now.Sub(run.last) > appealGap || began > run.began:
+		run = appeal{began: began, first: ask.Request.At}
+	case began < run.began:
+		return 0
+	}
+	run.last, run.repeated = now, ask.Waited > 0 && ask.Session != 0
+	w.appeals[host] = run
+	return time.Duration(ask.Request.At - run.first)
+}
 
 // Dependants is the value of wire.Vouches.Dependants. It also lists a host that has asked twice with no answer from a replica,
 // since its vouch is about to come. After a brief stall of the controllers that can be every living host. short allows only about a packet.
@@ -172,8 +188,8 @@ func (w *Witness) Dependants(now time.Time, short bool) *wire.HostList {
 			return nil
 		}
 	}
-	for host, run := range w.relayed {
-		if run.last.After(run.first) && now.Sub(run.last) <= 2*timing.MaxRetry {
+	for host, run := range w.appeals {
+		if run.repeated && now.Sub(run.last) <= 2*timing.MaxRetry {
 			hosts = append(hosts, host)
 		}
 	}

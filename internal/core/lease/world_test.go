@@ -53,12 +53,23 @@ func (w *world) addHosts(n id.Host) {
 func (w *world) lead() {
 	w.tracker = rollout.NewTracker(w.now, w.Freeze())
 	w.leader, w.planner = NewLeader(w.now, 0, w.tracker), rollout.Planner{}
+	w.leader.Book().CaughtUp(w.now)
+}
+
+// renew has a host ask for its latest session now.
+func (w *world) renew(r Renewal) wire.Verdict {
+	h := w.Host(r.Host)
+	r.Token, r.Session, r.Asked = h.Token, h.Latest, w.now.UnixNano()
+	_, verdicts := w.leader.Book().Grant(w.now, w.Ledger, []Renewal{r})
+	w.leader.Book().CaughtUp(w.now)
+	return verdicts[0]
 }
 
 func (w *world) do(command func()) id.Version {
 	v := w.Next()
 	command()
 	w.tracker.Applied(w.now, w.Freeze(), w.Events())
+	w.leader.Follow(w.now)
 	return v
 }
 
@@ -102,7 +113,7 @@ func (w *world) run(d time.Duration) {
 			if !w.silent[h.ID] && h.Live() != nil {
 				w.tracker.Hear(w.now, h.Slot(), &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
 				w.leader.Hear(w.now, h.ID, w.Version(), w.witnessReport(h))
-				w.leader.Note(w.now, Renewal{Host: h.ID, Session: h.Latest, Asked: w.now.UnixNano()})
+				w.renew(Renewal{Host: h.ID})
 			}
 		}
 		var c rollout.Command

@@ -37,7 +37,7 @@ func (p *paced) run(length, betweenChanges time.Duration, delays map[id.Host]tim
 		p.now = p.now.Add(LaggardsEvery)
 		if at%betweenChanges == 0 {
 			p.charge(p.live.Members(id.Fleet), p.Version()+1)
-			p.add(p.now, p.Version()+1)
+			p.Add(p.now, p.Version()+1)
 		}
 		for h := range p.live.Hosts() {
 			if delays[h.ID] != silent {

@@ -21,7 +21,11 @@ type sample struct {
 // samplesKept cover Retain twice over. The oldest stands for all before it.
 const samplesKept = 2 * int(timing.Retain/timing.Batch)
 
-func (t *Timeline) add(now time.Time, v id.Version) {
+// NewTimeline begins with the version that the replica has now.
+func NewTimeline(now time.Time, v id.Version) Timeline { return Timeline{[]sample{{v, now, now}}} }
+
+// Add takes a version that is no older than the last.
+func (t *Timeline) Add(now time.Time, v id.Version) {
 	if s := &t.samples[len(t.samples)-1]; now.Sub(s.first) < timing.Batch {
 		s.version, s.last = v, now
 		return

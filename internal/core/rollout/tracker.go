@@ -74,6 +74,8 @@ type View struct {
 	// and Asked its request's time on the host's clock.
 	Granted time.Time
 	Asked   int64
+	// Waived is the latest grant that needed no version.
+	Waived time.Time
 	// RoundTrip is how long the host says that its renewal before that took.
 	RoundTrip time.Duration
 	// Vouched is zero until the witnesses have acknowledged the fence, and then no earlier than their last majority.
@@ -94,7 +96,7 @@ func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleare
 // NewTracker starts from a frozen ledger.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
 	t := &Tracker{
-		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: new(*l), loads: newLoads(), Sightings: new(Sightings),
+		Timeline: NewTimeline(now, l.version), ledger: new(*l), loads: newLoads(), Sightings: new(Sightings),
 		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, previous: l.previous, off: map[id.Host]time.Time{},
 	}
 	t.grow()
@@ -162,7 +164,7 @@ func (t *Tracker) Applied(now time.Time, l *Ledger, events *Events) {
 		t.retirePanel(now)
 	}
 	t.previous = t.ledger.previous
-	t.add(now, t.ledger.version)
+	t.Add(now, t.ledger.version)
 }
 
 func (t *Tracker) charge(hosts []slot, v id.Version) {

@@ -59,7 +59,7 @@ type Request struct {
 	Join    *Join           `cbor:"5,keyasint,omitempty"`
 	// CutOff says that the host should get no new VM: only witnesses get its requests answered, or its pulls keep failing.
 	CutOff bool `cbor:"7,keyasint,omitempty"`
-	// Behind says that the host has a grant and lacks its version. Only vouches can keep its lease while it pulls that.
+	// Behind says that the host has a grant and lacks its version. The leader may then waive the version of the next.
 	Behind bool `cbor:"8,keyasint,omitempty"`
 	// Small asks for an answer in one packet, and leaves the rest to a pull. Fragments wait in a queue of the host's that others can fill.
 	Small bool    `cbor:"55,keyasint,omitempty"`
@@ -184,7 +184,12 @@ func (a *Ack) Reached() id.Version {
 
 const leasedBit, slowLinkBit = 1, 2
 
-func (*Ack) kind() Kind { return KindAck }
+func (a *Ack) kind() Kind {
+	if a.Request != nil {
+		return KindRequest
+	}
+	return KindAck
+}
 
 func (a *Ack) appendTo(b []byte) []byte {
 	return le.AppendUint64(binary.AppendUvarint(a.appendListed(b), uint64(a.Start.At)), a.Start.Nonce)
@@ -241,12 +246,15 @@ func EachAck(list []byte, visit func(id.Host, *Ack)) error {
 	return r.err()
 }
 
-// Ask is a host's request to a witness, which passes Relay on to a replica or else answers with a Vouch. With no Session it asks for none.
+// Ask is a host's request to a witness, which passes any Relay on to a replica, and answers with a Vouch or a Receipt. With no Session it asks for none.
 type Ask struct {
 	Vouch
 	// Urgent says that the host's lease is about to end, and that the replicas have just fallen silent.
 	Urgent bool
-	Relay  []byte // a sealed Ack with a Request
+	// Waited is how long the host has been asking the witnesses, since it last heard a replica or a majority of them.
+	Waited time.Duration
+	// Relay is a sealed Ack with a Request. Only one witness is given it.
+	Relay []byte
 }
 
 // Vouch says that a witness knew of no fence of the session when the request reached it.
@@ -268,14 +276,17 @@ func (v *Vouch) appendTo(b []byte) []byte {
 }
 
 func (a *Ask) appendTo(b []byte) []byte {
-	return append(append(a.Vouch.appendTo(b), flag(a.Urgent, 1)), a.Relay...)
+	b = binary.AppendUvarint(append(a.Vouch.appendTo(b), flag(a.Urgent, 1)), uint64(a.Waited))
+	return append(b, a.Relay...)
 }
 
 // Parse reads an opened Ask, Vouch or Receipt, which Relay goes on pointing into.
 func (a *Ask) Parse(body []byte) error {
 	r := reader{rest: body}
 	a.Vouch = Vouch{RequestID{Salt: r.fixed(8), At: int64(r.fixed(8))}, id.Session(r.fixed(8))}
-	a.Urgent = len(r.rest) > 0 && r.fixed(1) != 0
+	if a.Urgent, a.Waited = false, 0; len(r.rest) > 0 {
+		a.Urgent, a.Waited = r.fixed(1) != 0, time.Duration(r.varint())
+	}
 	a.Relay = r.rest
 	return r.err()
 }

@@ -23,6 +23,7 @@ func roundTrip[T any](t *testing.T, send func(sent, received *T) error) {
 func TestPackedMessagesKeepEveryField(t *testing.T) {
 	roundTrip(t, func(sent, received *Update) error { return received.Parse(sent.appendTo(nil)) })
 	roundTrip(t, func(sent, received *Bundle) error { return received.Parse(sent.appendTo(nil)) })
+	roundTrip(t, func(sent, received *Grant) error { return received.Parse(sent.appendTo(nil)) })
 	roundTrip(t, func(sent, received *Ask) error { return received.Parse(sent.appendTo(nil)) })
 	roundTrip(t, func(sent, received *Parts) error { return received.Parse(sent.appendTo(nil)) })
 	roundTrip(t, func(sent, received *Pulled) error { return received.Decode(slices.Concat(sent.Encode()...)) })

@@ -14,8 +14,6 @@ import (
 type Bundle struct {
 	// Wait is how long the relay waits for the last acknowledgement before it answers for the rest.
 	Wait time.Duration
-	// Answers says that the updates settle requests which the relay passed on as a witness.
-	Answers bool
 	// Shared is written by AppendPiece, and Parcels by AppendParcel.
 	Shared, Parcels []byte
 }
@@ -23,13 +21,13 @@ type Bundle struct {
 func (*Bundle) kind() Kind { return KindBundle }
 
 func (m *Bundle) appendTo(b []byte) []byte {
-	return append(appendBytes(binary.AppendUvarint(append(b, flag(m.Answers, 1)), uint64(m.Wait)), m.Shared), m.Parcels...)
+	return append(appendBytes(binary.AppendUvarint(b, uint64(m.Wait)), m.Shared), m.Parcels...)
 }
 
 // Parse reads an opened datagram, which Shared and Parcels go on pointing into.
 func (m *Bundle) Parse(body []byte) error {
 	r := reader{rest: body}
-	m.Answers, m.Wait = r.fixed(1) != 0, time.Duration(r.varint())
+	m.Wait = time.Duration(r.varint())
 	m.Shared = r.bytes()
 	m.Parcels = r.rest
 	return r.err()
@@ -84,6 +82,18 @@ func SenderOf(datagram []byte) id.Host {
 
 // AppendGathered adds a host's datagram.
 func AppendGathered(b, datagram []byte) []byte { return appendBytes(b, datagram) }
+
+// SoleGathered returns the host's datagram in one of KindGathered that has no other, or else nil.
+func SoleGathered(datagram []byte) (relay id.Host, only []byte) {
+	r := reader{rest: datagram}
+	if Kind(r.fixed(1)) != KindGathered {
+		return 0, nil
+	}
+	if relay, only = id.Host(r.fixed(4)), r.bytes(); len(r.rest) > 0 {
+		return 0, nil
+	}
+	return relay, only
+}
 
 // EachGathered visits the hosts' datagrams in one of KindGathered, up to any that is cut short.
 func EachGathered(datagram []byte, visit func(relay id.Host, datagram []byte)) {

@@ -43,6 +43,8 @@ const (
 	KindReferral                    // host to host, not sealed: the answer
 	KindSummons                     // leader to witness, not sealed, and only this byte: a controller is here
 	KindReport                      // host to replica
+	KindRequest                     // host to replica: an Ack with a Request
+	KindGrant                       // replica to host
 )
 
 // A sealed datagram is its kind, the host, three zeros, the sender's salt and counter, the body, and the tag.

@@ -100,24 +100,20 @@ type Seat struct {
 // NoTime is what a replica gives while it does not know the time. It is later than the end of any rule.
 const NoTime policy.Time = 1 << 43
 
-// Answer is a replica's to a Request.
+// Answer is a replica's to all of a Request but the lease, which has a Grant. Its update reaches the version that the Grant names.
 type Answer struct {
 	Request RequestID `cbor:"1,keyasint"`
-	// Granted, unless zero, is the session that has its lease once the filter holds the update's To.
-	Granted id.Session `cbor:"2,keyasint,omitempty"`
-	// Time goes with Granted. It is the cluster's when the replica answered, or NoTime.
-	Time policy.Time `cbor:"12,keyasint,omitempty"`
 	// Returned repeats the request's Returns once the log no longer has that session.
 	Returned id.Session `cbor:"11,keyasint,omitempty"`
 	// Joining says that the replica has proposed the request's Join. Otherwise a host that asked to join must wait its turn.
 	Joining bool `cbor:"10,keyasint,omitempty"`
-	// Overdue, unless zero, is a version that the host must acknowledge at once, or be fenced.
-	Overdue id.Version `cbor:"40,keyasint,omitempty"`
-	// Term is the leader's. A request that does not repeat it may get no grant.
+	// Term is the leader's. A host that is about to join needs it for its first request for a lease.
 	Term uint64 `cbor:"1100,keyasint,omitempty"`
-	// FleetEnforced goes with Granted. It is a version up to which all hosts enforce every change of the network.
+	// Live, unless zero, is the request's session, which is not fenced.
+	Live id.Session `cbor:"1240,keyasint,omitempty"`
+	// FleetEnforced goes with Live. It is a version up to which all hosts enforce every change of the network.
 	FleetEnforced id.Version `cbor:"1160,keyasint,omitempty"`
-	// AddressesAt goes with Granted. Unless zero, it is a version at which the state had the request's further addresses as the host's.
+	// AddressesAt goes with Live. Unless zero, it is a version at which the state had the request's further addresses as the host's.
 	AddressesAt id.Version `cbor:"1161,keyasint,omitempty"`
 }
 

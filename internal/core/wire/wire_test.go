@@ -29,9 +29,10 @@ var (
 		&Update{
 			Token: 1, Stamp: 2, From: 3, To: 400, Shared: Key{14}, Omitted: true, Called: true, Shown: 15, VMsAt: 16, Amendment: []byte{17},
 			Edits: AppendEdit(nil, policy.Edit{Tenant: 5, Floor: 6, Ops: []byte{7}}), Directory: AppendEntry(nil, Entry{Unfenced: 8}),
-			Profile: &Profile{Session: 9, Panel: Panel{ID: 10, Seats: []Seat{{Host: 11, Addr: here, Key: Key{12}}}}}, Answer: &Answer{Granted: 13},
+			Profile: &Profile{Session: 9, Panel: Panel{ID: 10, Seats: []Seat{{Host: 11, Addr: here, Key: Key{12}}}}}, Answer: &Answer{Live: 13},
 		},
-		&Bundle{Wait: time.Second, Answers: true, Shared: []byte{2}, Parcels: AppendParcel(nil, here, []byte{1})},
+		&Grant{Request: RequestID{Salt: 1, At: 2}, Verdict: Verdict{Session: 3, Waived: true, Overdue: 4}, Version: 5, Time: NoTime, Term: 6},
+		&Bundle{Wait: time.Second, Shared: []byte{2}, Parcels: AppendParcel(nil, here, []byte{1})},
 		&Ask{Vouch: Vouch{Request: RequestID{Salt: 1, At: 2}, Session: 3}, Relay: []byte{4}},
 	}
 )

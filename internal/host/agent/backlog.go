@@ -3,13 +3,13 @@ package agent
 import (
 	"bytes"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 )
 
 // backlog is the datagrams that came while the core was busy.
@@ -19,16 +19,8 @@ type backlog struct {
 	waiting chan struct{}
 
 	mu        sync.Mutex
-	datagrams []datagram
+	datagrams core.Backlog
 }
-
-type datagram struct {
-	from policy.Endpoint
-	data []byte
-}
-
-// backlogSize holds what a witness of thousands is asked in a moment. Past it, the older half is lost.
-const backlogSize = 4096
 
 func (d *daemon) receive(from netip.AddrPort, data []byte) {
 	b := &d.backlog
@@ -40,16 +32,9 @@ func (d *daemon) receive(from netip.AddrPort, data []byte) {
 		}
 		return
 	}
-	b.add(datagram{policy.EndpointFrom(from), bytes.Clone(data)})
-}
-
-func (b *backlog) add(d datagram) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.datagrams) == backlogSize {
-		b.datagrams = slices.Delete(b.datagrams, 0, backlogSize/2)
-	}
-	b.datagrams = append(b.datagrams, d)
+	b.datagrams.Add(core.Arrival{From: policy.EndpointFrom(from), Data: bytes.Clone(data)})
 	select {
 	case b.waiting <- struct{}{}:
 	default:
@@ -63,28 +48,18 @@ func (d *daemon) catchUp() {
 		case <-d.alive.ctx.Done():
 			return
 		}
-		d.backlog.drain(func(next datagram) {
-			d.do(func(now time.Time) { d.core.Datagram(now, next.from, next.data) })
-		})
-	}
-}
-
-// drain handles the newest first: that update holds all the older ones, so a host that is slow to apply them
-// falls no further behind. The rest then cost little, and go before any that come meanwhile, since a grant may be among them.
-func (b *backlog) drain(handle func(datagram)) {
-	for batch := b.take(); len(batch) > 0; batch = b.take() {
-		for _, d := range slices.Backward(batch) {
-			handle(d)
+		for next, ok := d.backlog.next(); ok; next, ok = d.backlog.next() {
+			d.do(func(now time.Time) { d.core.Datagram(now, next.From, next.Data) })
 		}
 	}
 }
 
-func (b *backlog) take() (all []datagram) {
+func (b *backlog) next() (core.Arrival, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	all, b.datagrams = b.datagrams, nil
-	if len(all) == 0 {
+	next, ok := b.datagrams.Next()
+	if !ok {
 		b.slow.Store(false)
 	}
-	return all
+	return next, ok
 }

@@ -46,7 +46,7 @@ func (c *promptController) Send(to netip.AddrPort, datagram []byte) {
 	if body, ok := c.channel.Open(datagram); !ok || a.Parse(body) != nil || a.Request == nil {
 		return
 	}
-	grant := c.channel.Seal(nil, &wire.Update{Token: 1, From: 1, To: 1, Answer: &wire.Answer{Request: a.Request.ID, Granted: 1}})
+	grant := c.channel.Seal(nil, &wire.Grant{Request: a.Request.ID, Verdict: wire.Verdict{Session: 1}, Version: 1})
 	go c.agent.do(func(now time.Time) { c.agent.core.Datagram(now, policy.EndpointFrom(to), grant) })
 }
 

@@ -28,7 +28,7 @@ type granting struct {
 func (g *granting) Send(_ netip.AddrPort, datagram []byte) {
 	var a wire.Ack
 	if body, ok := g.channel.Open(datagram); ok && a.Parse(body) == nil && a.Request != nil {
-		g.answers <- g.channel.Seal(nil, &wire.Update{Token: 1, From: 1, To: 1, Answer: &wire.Answer{Request: a.Request.ID, Granted: 1}})
+		g.answers <- g.channel.Seal(nil, &wire.Grant{Request: a.Request.ID, Verdict: wire.Verdict{Session: 1}, Version: 1})
 	}
 }
 

@@ -3,6 +3,6 @@ sim: No needless drop
 edits:
   - file: internal/core/lease/holder.go
     old: |
-      Witnesses: h.tries >= 2
+      h.from.After(h.heard); a.Witnesses {
     new: |
-      Witnesses: false
+      h.from.After(h.heard); a.Witnesses { a.Witnesses = false

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/holder.go
     old: |
-      Replica: h.missed,
+      Replica: h.missed}
     new: |
-      Replica: 0,
+      Replica: 0}

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/leader.go
     old: |
-      now.Sub(v.Vouched) >= wait
+      now.Sub(later(v.Vouched, v.Waived)) >= wait
     new: |
       false

@@ -3,6 +3,6 @@ sim: No lease without what was confirmed
 edits:
   - file: internal/core/lease/leader.go
     old: |
-      case now.Sub(v.Vouched) >= wait:
+      later(v.Vouched, v.Waived)
     new: |
-      default:
+      v.Waived

@@ -4,8 +4,8 @@ tests:
     run: TestADeafHostThatHearsOneAnswer
     says: No lease outlives its session
 edits:
-  - file: internal/controller/replica/answers.go
+  - file: internal/controller/replica/renewals.go
     old: |
-      live.ID == q.Renews()
+      Session: q.Renews(), Asked: q.ID.At,
     new: |
-      live.ID == q.Session
+      Session: q.Session, Asked: q.ID.At * min(int64(q.Renews()), 1),

@@ -4,8 +4,8 @@ tests:
     run: TestADoubtedRequestIsWorthNoLease
     says: the log calls all its sessions lost
 edits:
-  - file: internal/controller/replica/answers.go
+  - file: internal/core/lease/book.go
     old: |
-      && !q.doubted {
+      came.Sub(b.elected) > firstHeard { return wire.Verdict{}
     new: |
-      {
+      came.Sub(b.elected) > firstHeard { return v

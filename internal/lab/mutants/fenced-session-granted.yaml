@@ -4,8 +4,13 @@ tests:
     run: TestAFencedSessionIsRefused
     says: is granted after its fence
 edits:
-  - file: internal/controller/replica/answers.go
+  - file: internal/core/lease/book.go
     old: |
-      if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token && !q.doubted { l.grant(u.Answer, live.ID)
+      live := h.Live(); live != nil && live.ID == r.Session && live.Token == r.Token {
     new: |
-      if !q.doubted { l.grant(u.Answer, q.Session)
+      true {
+  - file: internal/core/lease/book.go
+    old: |
+      p.condemned == r.Session
+    new: |
+      false

@@ -1,8 +1,8 @@
 about: The leader does not note when it grants a lease.
 sim: No lease outlives its session
 edits:
-  - file: internal/core/lease/leader.go
+  - file: internal/core/lease/book.go
     old: |
-      v.Granted, v.Asked = now, r.Asked
+      later(v.Granted, n.came), n.Asked
     new: |
-      _ = now
+      v.Granted, n.Asked

@@ -3,6 +3,6 @@ sim: No lease outlives its session
 edits:
   - file: internal/host/agent/core/lease.go
     old: |
-      c.holder.Granted(asked)
+      c.holder.Granted(now, asked)
     new: |
-      c.holder.Granted(now)
+      c.holder.Granted(now, now)

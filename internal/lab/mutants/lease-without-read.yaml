@@ -4,16 +4,17 @@ tests:
     run: TestAReplicaThatIsCutFromItsPeersGrantsNothing
     says: No lease outlives its session
 edits:
-  - file: internal/controller/replica/step.go
-    old: |
-      ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
-    new: |
-      ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
-      if ask != nil {
-        r.confirm(now, renewalReply{ID: ask.ID, Version: 1})
-      }
   - file: internal/controller/replica/renewals.go
     old: |
-      leader == 0
+      g.sent = append(g.sent, b)
     new: |
-      false
+      g.sent = append(g.sent, b)
+      reply := grantReply{ID: b.ID, Version: 1}
+      for _, q := range b.Requests { reply.Verdicts = append(reply.Verdicts, wire.Verdict{Session: q.Session}) }
+      g.inbox.post(&message{Epoch: e.epoch, Grants: []grantReply{reply}})
+      r.cfg.WantRenew()
+  - file: internal/controller/replica/renewals.go
+    old: |
+      len(requests) > 0 && leader != 0 {
+    new: |
+      len(requests) > 0 && leader == 0 { r.beginBatch(now, e, requests) } else if len(requests) > 0 {

@@ -4,8 +4,8 @@ tests:
     run: TestManyLateHostsThatAsk
     says: deaf is true
 edits:
-  - file: internal/core/lease/leader.go
+  - file: internal/core/lease/book.go
     old: |
-      now.Add(-r.Unanswered)
+      n.came.Add(-n.Unanswered)
     new: |
-      now
+      n.came

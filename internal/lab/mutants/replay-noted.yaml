@@ -4,8 +4,8 @@ tests:
     run: TestAReplayedRequestAddsToNoWait
     says: for the lease to be lost
 edits:
-  - file: internal/core/lease/leader.go
+  - file: internal/core/lease/book.go
     old: |
-      r.Asked > v.Asked
+      r.Asked <= p.asked
     new: |
-      true
+      false

@@ -4,7 +4,8 @@ tests:
     run: TestNoTenantIsShedWhileEveryHostIsSlowToGetItsChange
     says: the host is dark for the other tenant
 edits:
-  - file: internal/controller/replica/partial.go
+  - file: internal/core/lease/book.go
     old: |
-      || !r.stepper.beat.Prompt
-    new: ""
+      b.prompt && p.owed != 0
+    new: |
+      p.owed != 0

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/agent/core/lease.go
     old: |
-      if relay {
+      if len(ask.Relay) > 0 &&
     new: |
-      if relay && false {
+      if false &&

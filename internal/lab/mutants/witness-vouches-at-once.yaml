@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/witness.go
     old: |
-      now.Sub(run.first) < timing.WitnessSilence
+      waited < timing.WitnessSilence
     new: |
-      false
+      waited < 0

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/witness.go
     old: |
-      !unserved && now.Sub(run.first)
+      !unserved && waited
     new: |
-      now.Sub(run.first)
+      waited

@@ -11,9 +11,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// It is granted all along, but its updates fit no datagram and its pulls hang.
+// It is granted all along, but its updates fit no datagram and its pulls hang. It has no other tenant to shed this one for.
 func TestAHostThatCannotPullHoldsABarrierNoLonger(t *testing.T) {
-	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) {
+	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate, w.tenantCount = 1, 1 }, func(w *world) {
 		h := w.ordinary()
 		h.pullTime = 15 * time.Second
 		end := w.begin("slow-pulls", true, h)

@@ -28,9 +28,12 @@ type controller struct {
 	copies          []memory.Data
 	damaged         bool
 	syncDelay, late time.Duration
+	takes           capacity
 	stops           int
 	// silent says that, while it is down, its machine does not even refuse a connection.
 	silent bool
+	// tap, if set, sees each datagram that comes for it.
+	tap func([]byte)
 	// loses, unless nil, picks messages for a peer's replica to lose.
 	loses func(to *controller, payload []byte) bool
 
@@ -40,7 +43,9 @@ type controller struct {
 	puller            *puller
 	admission         *admission
 	stepping, syncing bool
-	halted            bool
+	applying, halted  bool
+	renewing          bool
+	term              uint64 // the last whose leader the renewals were told of
 	lanes             []lane
 	// confirmed is the last change that it could have answered from an advance.
 	confirmed id.Version
@@ -65,11 +70,11 @@ func (w *world) controllerAt(e policy.Endpoint) *controller {
 
 func (c *controller) start() {
 	w := c.w
-	c.stepping, c.syncing, c.halted, c.lanes = false, false, false, make([]lane, w.lanes)
+	c.stepping, c.renewing, c.syncing, c.applying, c.halted, c.lanes = false, false, false, false, false, make([]lane, w.lanes)
 	salt := w.rng.Uint64() | 1
 	c.admission = newAdmission(c, salt)
 	c.replica = replica.New(c.clock(), replica.Config{
-		Self: replica.Peer(c.id), Salt: salt, WantStep: c.wantStep, WantTurn: c.wantTurn,
+		Self: replica.Peer(c.id), Salt: salt, WantStep: c.wantStep, WantRenew: c.wantRenew, WantTurn: c.wantTurn,
 		Lanes: w.lanes, RacksPerDeal: 1, EditionsPerTurn: w.editionsPerTurn,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
 		Present:  func() state.Present { return state.Present{Time: state.TimeOf(w.timeOfDay()), Guessed: w.clockStopped} },
@@ -83,6 +88,7 @@ func (c *controller) start() {
 	var err error
 	c.raft, err = memory.Start(memory.Config{
 		ID: c.id, Members: w.members, Disk: &c.disk, Machine: c, Checker: c, Rand: w.fork(), SnapshotEvery: w.snapshotEvery,
+		Slow: func() bool { return c.takes.command > 0 },
 	}, c.clock())
 	if err != nil {
 		w.fail(check.NothingLost, "%s cannot start: %v", c.name, err)
@@ -126,13 +132,17 @@ func (c *controller) tick() {
 	c.raft.Tick(c.clock())
 	c.flush()
 	c.wantStep()
+	if leader, term := c.raft.Leader(); leader != 0 && term != c.term {
+		c.term = term
+		c.wantRenew()
+	}
 	c.later(core.TickInterval, c.tick)
 }
 
 func (c *controller) wantStep() {
 	if !c.stepping {
 		c.stepping = true
-		c.later(c.between(0, timing.Step), func() {
+		c.later(c.between(0, timing.Step)+c.takes.step, func() {
 			c.stepping = false
 			c.step()
 		})
@@ -162,30 +172,16 @@ func (c *controller) step() {
 		}
 	}
 	c.admission.hear(scheduler.Peer(leader), effects.Backlog)
-	if effects.Read != nil {
-		c.confirm(effects.Read)
-	}
 	if wait := c.until(effects.Again); wait < core.TickInterval {
 		c.later(wait, c.wantStep)
 	}
 	c.flush()
 }
 
-// confirm answers requests for leases after a read that this controller confirmed as leader.
-func (c *controller) confirm(read *replica.Read) {
-	c.raft.LeaderRead(func(term uint64, err error) {
-		if err == nil {
-			c.later(c.spread(time.Microsecond, 5*time.Millisecond), func() {
-				payloads := c.replica.Confirm(read, term)
-				for _, peer := range c.w.controllers {
-					c.tell(peer, payloads[replica.Peer(peer.id)])
-				}
-			})
-		}
-	})
-}
-
 func (c *controller) receive(from policy.Endpoint, b []byte) {
+	if c.tap != nil {
+		c.tap(b)
+	}
 	gathered := 0
 	if wire.KindOf(b) == wire.KindGathered {
 		wire.EachGathered(b, func(id.Host, []byte) { gathered++ })
@@ -251,6 +247,7 @@ func (c *controller) flush() {
 			peer.flush()
 		})
 	}
+	c.work()
 	if c.raft.Dirty() && !c.syncing {
 		c.syncing = true
 		c.later(c.spread(100*time.Microsecond, 5*time.Millisecond)+c.syncDelay, func() {

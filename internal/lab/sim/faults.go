@@ -21,7 +21,7 @@ var (
 	controlFaults = []func(*world, *controller){
 		(*world).crash, (*world).restartCleanly, (*world).damage, (*world).damage, (*world).pauseController, (*world).depose, (*world).cutPeer,
 		(*world).outage, (*world).cutFromHosts, (*world).slowDisk, (*world).handOver, (*world).lateReplica, (*world).restore,
-		(*world).stutterController, (*world).misread,
+		(*world).stutterController, (*world).misread, (*world).slowApplier,
 	}
 )
 

@@ -59,7 +59,7 @@ func TestAReplicaThatIsCutFromItsPeersGrantsNothing(t *testing.T) {
 	})
 }
 
-// The host learns of its fence from the answer itself, so only that datagram shows what it was granted.
+// The host learns of its fence from the update that follows, so only the datagram shows what it was granted.
 func TestAFencedSessionIsRefused(t *testing.T) {
 	scriptOn(t, ideal, func(w *world) {
 		h := w.ordinary()
@@ -68,10 +68,10 @@ func TestAFencedSessionIsRefused(t *testing.T) {
 		h.muted++
 		w.await(bound, "a fence", func() bool { return !w.truth.Ledger().Live(h.id) })
 		h.tap = func(b []byte) {
-			var u wire.Update
-			if body, ok := channel.Open(bytes.Clone(b)); ok && wire.KindOf(b) == wire.KindUpdate && u.Parse(body) == nil && u.Answer != nil {
+			var g wire.Grant
+			if body, ok := channel.Open(bytes.Clone(b)); ok && wire.KindOf(b) == wire.KindGrant && g.Parse(body) == nil {
 				refused = true
-				if u.Answer.Granted == session {
+				if g.Session == session {
 					w.fail(LeaseOutlived, "session %d is granted after its fence", session)
 				}
 			}
@@ -125,7 +125,7 @@ func TestAWitnessThatWasDeclaredOffVouchesOnlyOnceItIsBack(t *testing.T) {
 			w.lasting(d, w.begin("declare-off", true, witness))
 			w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: witness.id}})
 			witness.tap = func(b []byte) {
-				if wire.KindOf(b) == wire.KindAck {
+				if wire.KindOf(b) == wire.KindRequest {
 					witness.tap = nil
 					w.cutOff("one-way-cut", d, beyond, witness)
 				}
@@ -146,7 +146,7 @@ func TestADeafHostThatHearsOneAnswerHasNoLeaseFromIt(t *testing.T) {
 		channel := w.channel(h)
 		h.tap = func(b []byte) {
 			var a wire.Ack
-			if body, ok := channel.Open(bytes.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil && a.Request != nil {
+			if body, ok := channel.Open(bytes.Clone(b)); ok && wire.KindOf(b) == wire.KindRequest && a.Parse(body) == nil && a.Request != nil {
 				h.tap = nil
 				hear()
 				w.after(0, func() { w.lasting(10*time.Second, w.net.cut([]*node{h.node}, all)) })

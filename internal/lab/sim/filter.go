@@ -136,6 +136,10 @@ func (p *process) Extend(t time.Time) error {
 		} else {
 			p.renewedAt = p.w.now
 		}
+		if p.handling != wire.KindVouch && p.versionless {
+			p.w.saw(Waived)
+			p.w.vouchedFor(p.host)
+		}
 		p.w.checkLapse(p.host)
 		defer p.w.checkLease(p.machine)
 		return p.filter.Extend(t)

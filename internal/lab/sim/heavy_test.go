@@ -78,13 +78,6 @@ func (l *heavy) expectLit(d time.Duration) {
 	l.expectNoFence()
 }
 
-// expectShed says whether the host must have shed the tenant, or must not.
-func (l *heavy) expectShed(want bool) {
-	if l.outcome.Paths[TenantShed] != want {
-		l.fail(Progress, "whether the tenant was shed is not %v", want)
-	}
-}
-
 func TestAFarHostTakesALargeChangeThroughAWitnessAndDeniesNothing(t *testing.T) {
 	scriptOn(t, twoTenants, func(w *world) {
 		l := w.newHeavy(80).relayed(150 * time.Millisecond)
@@ -240,13 +233,37 @@ func TestAHostThatIsShortOfCPUCatchesUpBeforeItMustShed(t *testing.T) {
 	})
 }
 
-// Its pull is so late that the host loses its session. But it lacks little, and to deny the tenant would be for nothing.
-func TestATenantThatIsOnlyLateIsNotShed(t *testing.T) {
+// The host lacks little, so only a pull that would outlast its lease is a reason to deny the tenant.
+func TestATenantThatIsOnlyLateIsShedOnlyIfItsHostWouldGoDark(t *testing.T) {
+	for pullTime, sheds := range map[time.Duration]bool{timing.Off: false, timing.Lease + timing.Renew: true} {
+		t.Run(pullTime.String(), func(t *testing.T) {
+			scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) {
+				l := w.newHeavy(1)
+				l.delayPulls(pullTime)
+				dark := l.darkens(bound)
+				if change := w.rec.Changes[len(w.rec.Changes)-1]; w.truth.Ledger().Floor(l.tenant.id) < id.Version(change.Version) {
+					w.fail(Progress, "the revocation still waits for the host")
+				}
+				if dark || l.darkens(2*timing.Lease) || !l.host.holds(w.tenants[0].id) {
+					w.fail(Progress, "the host is dark for the other tenant")
+				}
+				l.expectShed(sheds)
+			})
+		})
+	}
+}
+
+// delayPulls makes a change that the host must pull, and has its pulls take a time for that long.
+func (l *heavy) delayPulls(d time.Duration) {
+	l.host.pullTime = d
+	l.lasting(d, l.begin(slowPulls, true, l.host), func() { l.host.pullTime = 0 })
+	l.replaceRules()
+}
+
+func TestAHostDoesNotShedItsOnlyTenantForBeingLate(t *testing.T) {
 	scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) {
-		l := w.newHeavy(1)
-		l.host.pullTime = timing.Lease
-		w.lasting(timing.Lease, w.begin("slow-pulls", true, l.host), func() { l.host.pullTime = 0 })
-		l.replaceRules()
+		l := w.newHeavy(1).alone()
+		l.delayPulls(timing.Lease)
 		w.pass(2 * timing.Lease)
 		if !w.outcome.Paths[Fenced] {
 			w.fail(Progress, "the host was never overdue")

@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	agent "github.com/palisade-cloud/palisade/internal/host/agent/core"
@@ -82,6 +81,8 @@ type machine struct {
 	reportTime time.Duration
 	// starved, unless zero, is how long the agent takes to get round to each datagram.
 	starved time.Duration
+	// readTime is how long the agent takes over each datagram. Those that come meanwhile wait.
+	readTime time.Duration
 	// renewedAt is when a replica's grant last extended the lease.
 	renewedAt record.Time
 	// tables are those that the filter was last given for each tenant. It edits them in place.
@@ -191,6 +192,7 @@ func (m *machine) startAgent() {
 	cfg := agent.Config{
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
 		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(), LongestStride: 32 * m.w.maxUpdate,
+		OnLease: func(versionless bool) { p.versionless = versionless },
 	}
 	if m.w.live != nil {
 		cfg.Kind = vm.Guests
@@ -257,6 +259,11 @@ type process struct {
 	preparing map[id.Tenant]record.Time
 	// handling is the kind of the datagram in hand, or zero.
 	handling wire.Kind
+	// unread is what has come while it is reading.
+	unread  agent.Backlog
+	reading bool
+	// versionless says that the lease is being extended by vouches, or by a waived grant.
+	versionless bool
 }
 
 func (p *process) ended() bool { return p.agent != p }
@@ -299,10 +306,6 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 	}
 	if wire.KindOf(b) == wire.KindVouch {
 		p.checkVouch(b)
-		// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
-		if h := p.w.hostByID(wire.HostOf(b)); h.pulledAt != 0 && p.now.Sub(h.pulledAt) < timing.MaxRetry {
-			p.w.vouchedFor(h)
-		}
 	}
 	p.noteWords(b)
 	if wire.KindOf(b) == wire.KindReport && len(p.guests) > 0 && !p.flushed {
@@ -358,22 +361,27 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 			m.w.saw(EditsInPieces)
 		}
 	}
-	read := func() {
-		p.handle(func(now time.Time) {
-			p.handling = kind
-			p.core.Datagram(now, from, b)
-			p.handling = 0
-		})
-	}
-	if m.starved > 0 {
-		m.after(m.starved, read)
-	} else {
-		read()
+	switch {
+	case m.readTime > 0 || p.reading:
+		p.unread.Add(agent.Arrival{From: from, Data: b})
+		p.readSlowly()
+	case m.starved > 0:
+		m.after(m.starved, func() { p.read(from, b) })
+	default:
+		p.read(from, b)
 	}
 	if trap := m.relayTrap; trap != nil && kind == wire.KindBundle {
 		m.relayTrap = nil
 		trap()
 	}
+}
+
+func (p *process) read(from policy.Endpoint, b []byte) {
+	p.handle(func(now time.Time) {
+		p.handling = wire.KindOf(b)
+		p.core.Datagram(now, from, b)
+		p.handling = 0
+	})
 }
 
 // Assign implements agent.Env. VMs start at once, but are reported late.

@@ -9,6 +9,8 @@ import (
 // lane stands for the goroutine of one of a replica's lanes. Each runs after a delay of its own, so they lag the applier and each other.
 type lane struct {
 	wanted bool
+	// busy says that it is still sending what its last turn left. It takes another when it has finished.
+	busy bool
 	// dueAt is when its next turn is due unasked, or zero.
 	dueAt  time.Time
 	outbox replica.Outbox
@@ -32,10 +34,21 @@ func (c *controller) wantTurn(i int) {
 
 func (c *controller) turn(i int) {
 	l := &c.lanes[i]
-	wait := c.replica.Lanes()[i].Turn(c.clock(), &l.outbox)
-	for _, d := range l.outbox.Seal() {
-		c.w.sendDatagram(c.node, c.endpoint(), d.Addr, d.Data)
+	if l.busy {
+		return
 	}
+	wait := c.replica.Lanes()[i].Turn(c.clock(), &l.outbox)
+	datagrams := l.outbox.Seal()
+	if takes := c.takes.datagram * time.Duration(len(datagrams)); takes > 0 {
+		l.busy = true
+		c.later(takes, func() {
+			c.post(datagrams)
+			l.busy = false
+			c.turn(i)
+		})
+		return
+	}
+	c.post(datagrams)
 	again := c.clock().Add(wait)
 	switch {
 	case wait == 0:
@@ -48,5 +61,12 @@ func (c *controller) turn(i int) {
 				c.turn(i)
 			}
 		})
+	}
+}
+
+func (c *controller) post(datagrams []replica.Datagram) {
+	for _, d := range datagrams {
+		c.w.noteWaiver(d.Data)
+		c.w.sendDatagram(c.node, c.endpoint(), d.Addr, d.Data)
 	}
 }

@@ -8,13 +8,17 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// A new leader calls nobody overdue, so the lease runs down. The controllers go just before the answer
-// that would have made the host shed, and it hears the witnesses too late.
+// The host has missed a renewal, so its lease runs down before it is called overdue. The controllers go just before
+// the answer that would have made it shed, and it hears the witnesses too late.
 func TestAnOutageJustBeforeAHostMustShedCostsItNoLease(t *testing.T) {
 	scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) {
 		l := w.newHeavy(1)
 		core, end := l.host.agent.core, w.begin(slowPulls, false, l.host)
 		heal := w.net.cut(w.machineNodes(), []*node{l.host.node})
+		l.awaitLeaseLeft(timing.Fence + 2*timing.Retry)
+		l.host.muted++
+		w.lasting(timing.Late, func() { l.host.muted-- })
+		w.pass(timing.Late - timing.Retry)
 		w.unscheduled = true
 		l.host.pullTime, core.LongestStride = 900*time.Millisecond, 1
 		for port := range uint16(90) {
@@ -22,15 +26,7 @@ func TestAnOutageJustBeforeAHostMustShedCostsItNoLease(t *testing.T) {
 			d.addRule(l.tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port})
 			w.send(l.tenant, d)
 		}
-		for since := timing.Beat; l.host.filter.LeaseLeft() > 650*time.Millisecond && since < 2*timing.Lease; since += timing.Beat {
-			w.pass(timing.Beat)
-			if since%(timing.Renew*3/2) == 0 {
-				w.handOverTo(w.leader(), w.follower)
-			}
-		}
-		if l.host.filter.LeaseLeft() > timing.Renew {
-			w.fail(Progress, "the lease has not run down")
-		}
+		l.awaitLeaseLeft(650 * time.Millisecond)
 		l.expectShed(false)
 		w.lasting(timing.Renew, heal)
 		w.blackout(timing.Lease, true)
@@ -39,6 +35,10 @@ func TestAnOutageJustBeforeAHostMustShedCostsItNoLease(t *testing.T) {
 		end()
 		w.await(regrouping+timing.Lease, "the tenant to be loaded again", func() bool { return l.host.holds(l.tenant.id) })
 	})
+}
+
+func (l *heavy) awaitLeaseLeft(d time.Duration) {
+	l.await(timing.Lease, "the lease to run down", func() bool { return l.host.filter.LeaseLeft() <= d })
 }
 
 // missChanges has the host miss a tenant's changes until the replicas have forgotten them. Witnesses keep its lease meanwhile.
@@ -76,7 +76,7 @@ func TestAnOutageCostsNoLeaseThatHasRunDown(t *testing.T) {
 	for _, left := range []time.Duration{600 * time.Millisecond, 400 * time.Millisecond} {
 		t.Run(left.String(), func(t *testing.T) {
 			scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) {
-				l := w.outageWithLeaseLeft(left)
+				l := w.newHeavy(1).outageWithLeaseLeft(left)
 				l.expectLit(2 * timing.Lease)
 				l.expectShed(false)
 			})
@@ -87,7 +87,7 @@ func TestAnOutageCostsNoLeaseThatHasRunDown(t *testing.T) {
 func TestAHostThatTheWitnessesWereTooLateForIsSoonLitAgain(t *testing.T) {
 	t.Parallel()
 	if inAnySeed(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) bool {
-		l := w.outageWithLeaseLeft(timing.Retry)
+		l := w.newHeavy(1).alone().outageWithLeaseLeft(timing.Retry)
 		l.pass(timing.MaxRetry)
 		return !l.host.leased() || l.darkens(timing.Lease)
 	}) {
@@ -95,16 +95,21 @@ func TestAHostThatTheWitnessesWereTooLateForIsSoonLitAgain(t *testing.T) {
 	}
 }
 
-func (w *world) outageWithLeaseLeft(left time.Duration) *heavy {
-	l := w.newHeavy(1)
-	hasLeft := func(d time.Duration) func() bool { return func() bool { return l.host.filter.LeaseLeft() <= d } }
-	w.await(timing.Late, "a renewal to be due", hasLeft(timing.Fence+2*timing.Retry))
+// alone leaves the host no other tenant, for which it would shed this one.
+func (l *heavy) alone() *heavy {
+	l.evict(l.tenants[0], l.host)
+	return l
+}
+
+func (l *heavy) outageWithLeaseLeft(left time.Duration) *heavy {
+	w := l.world
+	l.awaitLeaseLeft(timing.Fence + 2*timing.Retry)
 	end := w.begin(slowPulls, false, l.host)
 	l.host.pullTime = 7 * time.Second
 	w.lasting(timing.Renew, l.host.pause())
 	w.pass(timing.MaxRetry)
 	l.replaceRules()
-	w.await(timing.Lease, "the lease to run down", hasLeft(left))
+	l.awaitLeaseLeft(left)
 	w.blackout(timing.Lease, true)
 	l.host.pullTime = 0
 	end()

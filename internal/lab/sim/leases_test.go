@@ -312,7 +312,7 @@ func TestALoadThatTheFilterRefusesIsNotCalledDone(t *testing.T) {
 		channel, acks := w.channel(h), 0
 		h.tap = func(b []byte) {
 			var a wire.Ack
-			if body, ok := channel.Open(slices.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil {
+			if body, ok := channel.Open(slices.Clone(b)); ok && isAck(b) && a.Parse(body) == nil {
 				acks++
 				if !slices.Contains(a.Loading, loaded.id) {
 					w.fail(RunningIsLoaded, "%s acknowledges a load that failed", h.name)

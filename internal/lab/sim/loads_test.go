@@ -38,7 +38,7 @@ func TestARestartedAgentDoesNotCallALoadDone(t *testing.T) {
 		channel, acks := w.channel(h), 0
 		h.tap = func(b []byte) {
 			var a wire.Ack
-			if body, ok := channel.Open(slices.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil {
+			if body, ok := channel.Open(slices.Clone(b)); ok && isAck(b) && a.Parse(body) == nil {
 				hasVM := slices.Contains(w.truth.Ledger().Host(h.id).Tenants(), tenant.id) // the run's last change may delete it
 				acks++
 				if hasVM && len(a.Loading) == 0 && !h.holds(tenant.id) {

@@ -14,6 +14,7 @@ const (
 	ZoneLost            Path = "a zone lost its power, and returned cold"
 	PanelChanged        Path = "the panel changed"
 	Vouched             Path = "witnesses extended a lease"
+	Waived              Path = "a lease was extended without its version"
 	OutageOutlasted     Path = "a healthy host outlasted a lease with no controller"
 	ResetUnderLease     Path = "a leased filter was reloaded"
 	Loading             Path = "a host loaded a new tenant"
@@ -52,7 +53,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, FencesSkipped, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, KeysAskedElsewhere,
+	Fenced, FencesSkipped, LeaseLost, PanelChanged, Vouched, Waived, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, KeysAskedElsewhere,
 	PullRelayed, TenantLeftBehind, CatchupCut, TenantReplaced, TenantShed,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,

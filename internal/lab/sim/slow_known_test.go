@@ -74,7 +74,7 @@ func TestKnownAFirstPushDarkensAHostOnAVerySlowLink(t *testing.T) {
 func TestKnownAnOutageInALeasesLastMomentDarkensALaggingHost(t *testing.T) {
 	t.Parallel()
 	known.Issue(t, inAnySeed(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) bool {
-		return w.outageWithLeaseLeft(timing.Retry).darkens(timing.Renew)
+		return w.newHeavy(1).alone().outageWithLeaseLeft(timing.Retry).darkens(timing.Renew)
 	}))
 }
 

@@ -34,7 +34,7 @@ func (p *process) witnessAt() witnessAt {
 // What a host asks witnesses to pass on, it also sends directly.
 func (p *process) noteWords(datagram []byte) {
 	switch kind := wire.KindOf(datagram); {
-	case kind == wire.KindAck && wire.HostOf(datagram) == p.host.id:
+	case isAck(datagram) && wire.HostOf(datagram) == p.host.id:
 		p.noteWord(datagram)
 	case kind == wire.KindVia:
 		_, _, carried := wire.ParseVia(datagram)
@@ -42,6 +42,10 @@ func (p *process) noteWords(datagram []byte) {
 	case kind == wire.KindGathered:
 		wire.EachGathered(datagram, func(_ id.Host, gathered []byte) { p.noteWords(gathered) })
 	}
+}
+
+func isAck(datagram []byte) bool {
+	return wire.KindOf(datagram) == wire.KindAck || wire.KindOf(datagram) == wire.KindRequest
 }
 
 func (p *process) noteWord(datagram []byte) {

@@ -15,7 +15,9 @@ type Effects struct {
 	Writes   []Write   // make durable, then call Written
 	Tasks    []Task    // give to the machine
 	Settled  Settled   // zero unless it has moved on
-	Wake     time.Time // unless zero, call Effects again then
+	// Confirmed, unless zero, is a batch of reads for which a quorum has now answered. The machine may be far from completing it.
+	Confirmed Ticket
+	Wake      time.Time // unless zero, call Effects again then
 }
 
 // Write is one atomic change to the data disk.

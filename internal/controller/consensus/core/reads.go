@@ -33,7 +33,7 @@ func (c *Core) Read() Ticket {
 func (c *Core) Gathering(ticket Ticket) bool { return ticket > c.reads.sent }
 
 // LeaderRead is Read for a leader, and returns its term. If the replica still Leads in that term when the read
-// completes, a quorum confirmed after this call that it led: no replica leads twice in one term.
+// is Confirmed, a quorum confirmed after this call that it led: no replica leads twice in one term.
 func (c *Core) LeaderRead() (_ Ticket, term uint64, _ error) {
 	if !c.leads() {
 		return 0, 0, ErrNotLeader
@@ -83,7 +83,7 @@ func (c *Core) sendRead(now time.Time) (sent bool) {
 
 func (c *Core) confirmRead(answer ReadIndex) {
 	if r := &c.reads; answer.Boot == c.boot && answer.Ticket > r.confirmed {
-		r.confirmed = answer.Ticket
+		r.confirmed, c.out.Confirmed = answer.Ticket, answer.Ticket
 		r.behind = append(r.behind, confirmedRead{answer.Ticket, answer.Index})
 	}
 }

@@ -228,6 +228,10 @@ func (w *world) read(n *node) *bool {
 	need, machine, done := len(w.history), n.machine, false
 	newest := slices.Max(append(slices.Collect(maps.Keys(w.leaders)), 0))
 	n.LeaderRead(func(term uint64, err error) {
+		if err == nil && term < newest {
+			panic(fmt.Sprintf("replica %d proved that it led term %d, after term %d was won", n.id, term, newest))
+		}
+	}, func(term uint64, err error) {
 		if err == nil && (term < newest || machine.visible() < need) {
 			panic(fmt.Sprintf("replica %d read as the leader of term %d, after term %d was won", n.id, term, newest))
 		} else if err == nil {

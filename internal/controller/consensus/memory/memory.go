@@ -81,6 +81,8 @@ type Config struct {
 	Checker       core.Checker // of that machine, or nil
 	Rand          *rand.Rand
 	SnapshotEvery int // commands; 0 means never
+	// Slow, unless nil, says whether the machine takes time just now. Its tasks then wait for ApplyNext.
+	Slow func() bool
 }
 
 // Replica is one run of a replica. Its methods call the machine and the callbacks of reads before they
@@ -91,7 +93,9 @@ type Replica struct {
 	now      time.Time
 	outbox   []Packet
 	unsynced []core.Write
+	tasks    []core.Task // that wait for ApplyNext
 	reads    []read
+	proofs   []read
 	applied  int // commands since the last snapshot
 	// unsaved is a snapshot whose results do not count yet.
 	unsaved  core.Position
@@ -161,6 +165,22 @@ func (r *Replica) Sync(now time.Time) {
 	r.settle(now)
 }
 
+// Unapplied reports whether a task waits for ApplyNext, and how many commands the first has.
+func (r *Replica) Unapplied() (commands int, waiting bool) {
+	if len(r.tasks) == 0 {
+		return 0, false
+	}
+	return len(r.tasks[0].Commands), true
+}
+
+// ApplyNext gives the machine the first task that waits.
+func (r *Replica) ApplyNext(now time.Time) {
+	task := r.tasks[0]
+	r.tasks = r.tasks[1:]
+	r.run(task)
+	r.settle(now)
+}
+
 // Outbox returns the packets to send since the last call.
 func (r *Replica) Outbox() []Packet {
 	out := r.outbox
@@ -187,20 +207,24 @@ func (r *Replica) Read(done func()) {
 }
 
 // LeaderRead is Read with a proof of leadership. done gets the term in which this replica led, from before the
-// call until a quorum confirmed the read, or else core.ErrNotLeader.
-func (r *Replica) LeaderRead(done func(term uint64, err error)) {
+// call until a quorum confirmed the read, or else core.ErrNotLeader. proved gets the same first, without waiting for the machine.
+func (r *Replica) LeaderRead(proved, done func(term uint64, err error)) {
 	ticket, term, err := r.core.LeaderRead()
 	if err != nil {
+		proved(0, err)
 		done(0, err)
 		return
 	}
-	r.reads = append(r.reads, read{ticket, func() {
-		if r.core.Leads(term) {
-			done(term, nil)
-		} else {
-			done(0, core.ErrNotLeader)
-		}
-	}})
+	asLeader := func(tell func(uint64, error)) read {
+		return read{ticket, func() {
+			if r.core.Leads(term) {
+				tell(term, nil)
+			} else {
+				tell(0, core.ErrNotLeader)
+			}
+		}}
+	}
+	r.proofs, r.reads = append(r.proofs, asLeader(proved)), append(r.reads, asLeader(done))
 	r.settle(r.now)
 }
 
@@ -258,7 +282,7 @@ func (r *Replica) settle(now time.Time) {
 	defer func() { r.settling = false }()
 	for r.err == nil && r.Halted() == nil {
 		effects := r.core.Effects(now)
-		if len(effects.Messages)+len(effects.Writes)+len(effects.Tasks) == 0 && effects.Settled == (core.Settled{}) {
+		if len(effects.Messages)+len(effects.Writes)+len(effects.Tasks) == 0 && effects.Settled == (core.Settled{}) && effects.Confirmed == 0 {
 			return
 		}
 		for _, m := range effects.Messages {
@@ -273,11 +297,16 @@ func (r *Replica) settle(now time.Time) {
 			r.outbox = append(r.outbox, p)
 		}
 		r.unsynced = append(r.unsynced, effects.Writes...)
+		complete(&r.proofs, effects.Confirmed)
 		if effects.Settled != (core.Settled{}) {
 			r.show(effects.Settled)
 		}
 		for _, task := range effects.Tasks {
-			r.run(task)
+			if len(r.tasks) > 0 || r.cfg.Slow != nil && r.cfg.Slow() {
+				r.tasks = append(r.tasks, task)
+			} else {
+				r.run(task)
+			}
 		}
 	}
 }
@@ -322,9 +351,14 @@ func (r *Replica) show(s core.Settled) {
 		r.core.Snapshotted(r.unsaved)
 		r.image = nil
 	}
-	for len(r.reads) > 0 && r.reads[0].ticket <= s.Reads {
-		done := r.reads[0].done
-		r.reads = r.reads[1:]
+	complete(&r.reads, s.Reads)
+}
+
+// complete calls the reads up to a ticket, which may add more.
+func complete(reads *[]read, upTo core.Ticket) {
+	for len(*reads) > 0 && (*reads)[0].ticket <= upTo {
+		done := (*reads)[0].done
+		*reads = (*reads)[1:]
 		done()
 	}
 }

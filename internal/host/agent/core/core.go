@@ -64,7 +64,7 @@ type Config struct {
 	Env    Env
 	Rand   *rand.Rand // must differ between one start and the next
 	Log    *slog.Logger
-	// OnLease, unless nil, is told just before each extension of the lease whether it comes from the witnesses.
+	// OnLease, unless nil, is told just before each extension of the lease whether it needs no version, as one from the witnesses does not.
 	OnLease func(vouched bool)
 	// Names, unless nil, follows each update together with the filter.
 	Names NameBook
@@ -148,6 +148,8 @@ type Core struct {
 	revokedAt id.Version
 	// grants wait for the filter to hold their versions.
 	grants []grant
+	// waiver is zero, or when the host asked for the newest of them whose version is waived.
+	waiver time.Time
 	// term is the leader's, as of the last answer.
 	term uint64
 	// unansweredSince is when the host first asked for a lease since a replica last answered, or zero.
@@ -157,6 +159,8 @@ type Core struct {
 	departure       departure
 	route           route
 	prompter        prompter
+	// overdue is that of the newest grant.
+	overdue id.Version
 	// lastResortFor is the end of the lease for which the host last tried its last resort.
 	lastResortFor time.Time
 
@@ -268,7 +272,8 @@ func (c *Core) setMemo(m memo) {
 
 // newHolder makes the answers to all earlier requests worthless.
 func (c *Core) newHolder() {
-	c.holder, c.grants, c.served = lease.NewHolder(c.Rand), nil, false
+	c.holder, c.served = lease.NewHolder(c.Rand), false
+	c.grants, c.waiver, c.overdue = nil, time.Time{}, 0
 	c.holder.Seated = c.memo.Seated
 }
 
@@ -303,28 +308,37 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 	case wire.KindUpdate:
 		if ack := c.receive(now, from, b, nil, c.out[:0]); ack != nil {
 			c.send(from, ack)
-			c.route.answered(c.update.Answer, policy.Endpoint{})
+			c.noteAnswer(policy.Endpoint{})
 			c.prompter.heardDirect(&c.update)
 		}
 	case wire.KindVia:
 		via, shared, inner := wire.ParseVia(b)
 		if kind := wire.KindOf(inner); kind == wire.KindAck || kind == wire.KindPull || kind == wire.KindReport {
 			c.gather(now, via, inner)
+		} else if kind == wire.KindGrant {
+			c.takeGrant(now, via.Replica, from, inner)
 		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
 			if c.update.Omitted {
 				c.prompter = prompter{from, c.update.To}
 			}
 			c.send(from, ack)
-			if c.route.answered(c.update.Answer, from) {
-				c.holder.Hurry()
-			}
+			c.noteAnswer(from)
 		}
+	case wire.KindGrant:
+		c.takeGrant(now, from, policy.Endpoint{}, b)
 	case wire.KindBundle:
 		c.handOn(now, from, b)
 	case wire.KindAsk:
 		c.asked(now, from, b)
 	case wire.KindVouch, wire.KindReceipt:
 		c.replied(now, b)
+	}
+}
+
+// noteAnswer follows an update. witness is zero if it came direct.
+func (c *Core) noteAnswer(witness policy.Endpoint) {
+	if a := c.update.Answer; a != nil {
+		c.heardThrough(a.Request, witness)
 	}
 }
 

@@ -61,22 +61,30 @@ func (p *prompter) heardDirect(u *wire.Update) {
 	}
 }
 
-// answered reports whether an answer, which may be nil, has just shown that the host is cut off. witness is zero if it came direct.
-func (r *route) answered(a *wire.Answer, witness policy.Endpoint) bool {
-	if a == nil {
-		return false
-	}
+// answered reports whether the answer to a request has just shown that the host is cut off. witness is zero if it came direct.
+func (r *route) answered(request wire.RequestID, witness policy.Endpoint) bool {
 	r.witness = witness
 	switch {
 	case witness == policy.Endpoint{}:
 		*r = route{}
 	case r.relayed == 0:
-		r.relayed = a.Request.At
+		r.relayed = request.At
 	case !r.cutOff:
-		r.cutOff = time.Duration(a.Request.At-r.relayed) >= timing.WitnessSilence
+		r.cutOff = time.Duration(request.At-r.relayed) >= timing.WitnessSilence
 		return r.cutOff
 	}
 	return false
+}
+
+// heardThrough takes the way by which a replica's answer or grant came. witness is zero if it came direct.
+func (c *Core) heardThrough(request wire.RequestID, witness policy.Endpoint) {
+	c.unansweredSince = time.Time{}
+	if seat := slices.IndexFunc(c.memo.Panel.Seats, func(s wire.Seat) bool { return s.Addr == witness }); seat >= 0 {
+		c.holder.RelayedBy(seat)
+	}
+	if c.route.answered(request, witness) {
+		c.holder.Hurry()
+	}
 }
 
 // ask sends a request for a lease or, with no session, to join.
@@ -102,7 +110,7 @@ func (c *Core) ask(now time.Time) {
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
-		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
+		// A host that has gone deaf since its grant is pulling nothing, and a waiver would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
 		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.storeStatus(),
 		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(), Term: c.term,
@@ -133,18 +141,34 @@ func (c *Core) ask(now time.Time) {
 	if !attempt.Witnesses && !joinsCutOff {
 		return
 	}
-	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Relay: c.link.Seal(nil, a)}
+	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Waited: attempt.Waited}
 	ask.Urgent = runsOut && now.Sub(c.unansweredSince) >= max(timing.Retry, 2*c.holder.Took())
-	for i, seat := range c.memo.Panel.Seats {
-		ask.Session = 0
+	c.askWitnesses(now, ask, a)
+}
+
+// askWitnesses asks all of them for a vouch, and one to pass the request on.
+func (c *Core) askWitnesses(now time.Time, ask *wire.Ask, request *wire.Ack) {
+	seats := c.memo.Panel.Seats
+	if len(seats) == 0 {
+		return
+	}
+	relay := c.holder.Relay(len(seats))
+	if seats[relay].Addr == c.Addr {
+		relay = c.holder.Relay(len(seats))
+	}
+	for i, seat := range seats {
+		ask.Session, ask.Relay = 0, nil
 		if c.memo.Leased && c.holder.MayHear(now, i) {
 			ask.Session = c.memo.Session
+		}
+		if i == relay {
+			ask.Relay = c.link.Seal(nil, request)
 		}
 		c.send(seat.Addr, c.seats[i].Seal(c.out[:0], ask))
 	}
 }
 
-// runsOut follows a request. It reports whether the lease is about to end while the host catches up with a grant, and has it ask often then.
+// runsOut follows a request or a grant. It reports whether the lease is about to end while the host catches up with a grant, and has it ask often then.
 // No witness vouches while replicas answer. If they fell silent now, the witnesses' usual patience would outlast the lease.
 // It stays true for a moment after the end, so that a host which the witnesses were too late for does not then wait out that patience.
 func (c *Core) runsOut(now time.Time) bool {
@@ -163,12 +187,10 @@ func (c *Core) HearsNoController(now time.Time) bool {
 	return !c.unansweredSince.IsZero() && now.Sub(c.unansweredSince) >= timing.WitnessSilence
 }
 
-func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) {
-	a := u.Answer
+// answered takes what a replica's update says of a request.
+func (c *Core) answered(now time.Time, a *wire.Answer) {
 	asked, own := c.holder.Asked(a.Request)
-	c.unansweredSince = time.Time{}
-	newTerm := own && a.Term != c.term
-	if newTerm {
+	if own && c.memo.Session == 0 {
 		c.term = a.Term
 	}
 	switch {
@@ -183,23 +205,51 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 		c.holder.Rest(now, timing.Renew) // it must wait its turn
 	case c.memo.Session == 0:
 		c.holder.Rest(now, timing.MaxRetry)
-	case a.Granted == c.memo.Session:
-		if err := c.markTime(now, asked, a.Time); err != nil {
-			c.Log.Error("cannot write to the filter, and so cannot use a grant", "err", err)
-			return
-		}
-		c.holder.Time(now, asked)
+	case a.Live == c.memo.Session:
+		c.holder.Updated(asked)
 		c.recorded.answered(a)
-		c.keepGrant(grant{asked, u.To})
-		if asked.Add(timing.Lease).After(c.leasedUntil) {
-			c.replica = replica
-		}
-		if !c.needsReset() && u.From > c.complete {
-			c.holder.Promised(asked)
-		}
-	default:
-		c.holder.Ungranted(now, asked, newTerm)
 	}
+}
+
+// takeGrant handles the leader's word on a request. witness is zero if it came direct.
+func (c *Core) takeGrant(now time.Time, replica, witness policy.Endpoint, datagram []byte) {
+	var g wire.Grant
+	if body, ok := c.link.Open(datagram); !ok || g.Parse(body) != nil {
+		return
+	}
+	// A leader may have yet to apply a revocation that the host has heard of.
+	if asked, own := c.holder.Asked(g.Request); own && c.returning() == 0 && g.Version >= c.revokedAt {
+		had := c.complete
+		if c.granted(now, replica, asked, &g); c.complete > had { // it has shed a tenant, whose floor must move before its snapshot is pulled
+			c.sendSealed(&c.link, replica, witness, c.acknowledgement(now, 0))
+		}
+		c.heardThrough(g.Request, witness)
+	}
+}
+
+func (c *Core) granted(now time.Time, replica policy.Endpoint, asked time.Time, g *wire.Grant) {
+	newTerm := g.Term != c.term
+	if c.term = g.Term; g.Session == 0 || g.Session != c.memo.Session {
+		c.holder.Refused(now, asked, newTerm)
+		return
+	}
+	if err := c.markTime(now, asked, g.Time); err != nil {
+		c.Log.Error("cannot write to the filter, and so cannot use a grant", "err", err)
+		return
+	}
+	if asked.Add(timing.Lease).After(c.leasedUntil) {
+		c.replica = replica
+	}
+	if c.holder.Heard(now, asked) {
+		c.overdue = g.Overdue
+	}
+	c.keepGrant(grant{asked, g.Version})
+	if g.Waived && g.Version > c.complete && asked.After(c.waiver) {
+		c.waiver = asked
+	}
+	c.useGrants(now)
+	c.shedForGrant(now)
+	c.runsOut(now)
 }
 
 // revoked takes a replica's word that the host is shut out. No grant from before that may renew its witness.
@@ -224,6 +274,16 @@ func (c *Core) useGrants(now time.Time) {
 	if len(c.grants) == 0 || now.After(c.leasedUntil) && c.awaitsLoads() {
 		return
 	}
+	c.useReached(now)
+	// No barrier from before a session's join has waited for it, so its first lease needs its version.
+	if asked := c.waiver; !asked.IsZero() && c.memo.Leased {
+		c.waiver = time.Time{}
+		c.extend(c.holder.Waived(now, asked), true)
+	}
+}
+
+// useReached uses the grants whose versions the filter holds.
+func (c *Core) useReached(now time.Time) {
 	var asked time.Time
 	c.grants = slices.DeleteFunc(c.grants, func(g grant) bool {
 		if g.version <= c.complete && g.asked.After(asked) {
@@ -231,7 +291,7 @@ func (c *Core) useGrants(now time.Time) {
 		}
 		return g.version <= c.complete
 	})
-	if asked.IsZero() || !c.extend(c.holder.Granted(asked), false) {
+	if asked.IsZero() || !c.extend(c.holder.Granted(now, asked), false) {
 		return
 	}
 	if m := c.memo; !m.Leased {
@@ -288,7 +348,8 @@ func (c *Core) takeReply(now time.Time, seat int, v wire.Vouch) {
 	if v.Session == 0 || v.Session != c.memo.Session {
 		return
 	}
-	if until, ok := c.holder.Vouched(seat, len(c.seats), asked); ok {
+	if until, ok := c.holder.Vouched(now, seat, len(c.seats), asked); ok {
+		c.overdue = 0 // no leader is heard, so none may be there to fence it
 		c.extend(until, true)
 	}
 }
@@ -303,8 +364,8 @@ func (c *Core) asked(now time.Time, from policy.Endpoint, datagram []byte) {
 	if ask.Urgent {
 		c.holder.Probe()
 	}
-	relay, vouch := c.witness.Asked(now, host, ask.Session, c.holder.Unserved(now) || ask.Urgent && c.holder.Unanswered(now))
-	if relay {
+	vouch := c.witness.Asked(now, host, &ask, c.holder.Unserved(now) || ask.Urgent && c.holder.Unanswered(now))
+	if len(ask.Relay) > 0 && !c.holder.Unserved(now) {
 		c.send(c.replica, wire.AppendGathered(wire.BeginGathered(c.out[:0], c.Host), ask.Relay))
 	}
 	if !vouch {

@@ -14,7 +14,7 @@ func TestTheResolverIsToldOfAnOutageAndOfItsEnd(t *testing.T) {
 		if c.HearsNoController(now.Add(timing.Retry)) || !c.HearsNoController(now.Add(timing.WitnessSilence)) {
 			t.Error("an unanswered request counts as an outage too soon, or never")
 		}
-		c.answered(now, c.replica, &wire.Update{From: 1, To: 1, Answer: &wire.Answer{Request: c.holder.Ask(now).ID, Granted: 1}})
+		c.Datagram(now, c.replica, c.link.Seal(nil, &wire.Grant{Request: c.holder.Ask(now).ID, Verdict: wire.Verdict{Session: 1}, Version: 1}))
 		if c.HearsNoController(now.Add(timing.WitnessSilence)) {
 			t.Error("an answer does not end the outage")
 		}

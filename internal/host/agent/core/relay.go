@@ -36,10 +36,6 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 	g := gathering{via: wire.Via{Replica: replica, Bundle: c.relay.count}, began: now, due: now.Add(min(bundle.Wait, timing.MaxRetry))}
 	var own, piece []byte
 	bundle.EachParcel(func(to policy.Endpoint, update []byte) {
-		host := wire.HostOf(update)
-		if bundle.Answers {
-			c.witness.Answered(host)
-		}
 		if wire.KindOf(update) == wire.KindUpdate {
 			g.missing++
 		}
@@ -55,6 +51,8 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 	}
 	if wire.KindOf(own) == wire.KindParts {
 		c.takeParts(now, replica, c.Addr, own)
+	} else if wire.KindOf(own) == wire.KindGrant {
+		c.takeGrant(now, replica, c.Addr, own)
 	} else if ack := c.receive(now, replica, own, piece, c.out[:0]); ack != nil {
 		c.gather(now, g.via, ack)
 	}

@@ -16,7 +16,7 @@ import (
 // The tenant's grants wait for that load.
 //
 // That costs the tenant its traffic on the host, so it is the last resort. It is done only to use a replica's grant. So no tenant
-// is shed while witnesses keep the lease: in an outage, or while so many hosts are late that the leader waits for them.
+// is shed in an outage, while witnesses keep the lease, or while so many hosts are late that the leader waives their grants' versions.
 
 const (
 	// lastChance is how little of a lease may be left before the next answer would come too late.
@@ -45,12 +45,45 @@ func (c *Core) tryLastResort(now time.Time) {
 	}
 	c.lastResortFor = c.leasedUntil
 	if now.Before(c.leasedUntil) {
-		c.shedIfDue(now, 0, c.newestGrant().version)
+		c.shedForGrant(now)
+		if len(c.grants) > 0 {
+			c.shedAll(now, c.lateTenants(now, c.newestGrant().version))
+			c.useGrants(now)
+		}
+	}
+}
+
+// lateTenants are those that keep the host from a version, if it is worth shedding them though they may be only late.
+// That is done for the sake of the others: with none left, to catch up is quicker than to load again. And if the replicas have
+// just fallen silent, the witnesses will soon vouch, while a tenant that is shed would be denied for the whole outage.
+func (c *Core) lateTenants(now time.Time, needed id.Version) (late []id.Tenant) {
+	if c.head < needed || c.holder.Unanswered(now) {
+		return nil
+	}
+	for _, l := range c.behind {
+		if l.head >= needed {
+			continue
+		}
+		if now.Sub(l.began) < timing.Renew {
+			return nil
+		}
+		late = append(late, l.tenant)
+	}
+	if !slices.ContainsFunc(c.held, func(t id.Tenant) bool { return !has(late, t) }) {
+		return nil
+	}
+	return late
+}
+
+// shedForGrant follows a grant, and the update that comes with it.
+func (c *Core) shedForGrant(now time.Time) {
+	if len(c.grants) > 0 && len(c.behind) > 0 {
+		c.shedIfDue(now, c.overdue, c.newestGrant().version)
 		c.useGrants(now)
 	}
 }
 
-// shedIfDue takes the versions that a replica has called overdue, and has granted a lease at.
+// shedIfDue sheds the tenants that are the cause of a lag. It takes the versions that the leader has called overdue, and has granted a lease at.
 func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 	left := c.leasedUntil.Sub(now)
 	var tenants []id.Tenant
@@ -71,6 +104,10 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 			tenants = append(tenants, l.tenant)
 		}
 	}
+	c.shedAll(now, tenants)
+}
+
+func (c *Core) shedAll(now time.Time, tenants []id.Tenant) {
 	if len(tenants) == 0 || c.needsReset() {
 		return
 	}
@@ -82,7 +119,7 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 }
 
 // overwhelms reports whether a tenant's own changes are more than the host can take within a time: they need more strides,
-// or the snapshot in their place is slow to prepare, or they are heavy and no transfer of them will end by then. A tenant that is only late is never shed.
+// or the snapshot in their place is slow to prepare, or they are heavy and no transfer of them will end by then.
 func (c *Core) overwhelms(now time.Time, l lag, heavy int, within time.Duration) bool {
 	if l.asksPreparing >= asksBeforeShed && c.preparesSnapshot(l.tenant) {
 		return true

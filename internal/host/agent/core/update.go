@@ -58,13 +58,10 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 			c.takeAmendment(u)
 		}
 	}
-	if u.Answer != nil {
-		c.answered(now, replica, u)
-	}
 	c.useGrants(now)
-	if len(c.grants) > 0 && u.Answer != nil && len(c.behind) > 0 {
-		c.shedIfDue(now, u.Answer.Overdue, u.To)
-		c.useGrants(now)
+	if u.Answer != nil {
+		c.answered(now, u.Answer)
+		c.shedForGrant(now)
 	}
 	return c.link.Seal(b, c.acknowledgement(now, u.Stamp))
 }
