@@ -30,9 +30,7 @@ func (s *Txn) StoreToken(t *model.Token) {
 	for _, hash := range t.Hashes() {
 		s.tokenHashes.Set(s.gen, hash, t)
 	}
-	owned := s.tokensOf.Get(t.Tenant)
-	owned.Set(s.gen, t.ID, t)
-	s.tokensOf.Set(s.gen, t.Tenant, owned)
+	s.ownedTokens.Add(s.gen, ownedToken{t.Tenant, t.ID})
 }
 
 func (s *Txn) DropToken(t *model.Token) {
@@ -46,13 +44,7 @@ func (s *Txn) DropToken(t *model.Token) {
 	for _, hash := range t.Hashes() {
 		s.tokenHashes.Delete(s.gen, hash)
 	}
-	owned := s.tokensOf.Get(t.Tenant)
-	owned.Delete(s.gen, t.ID)
-	if owned.Len() == 0 {
-		s.tokensOf.Delete(s.gen, t.Tenant)
-	} else {
-		s.tokensOf.Set(s.gen, t.Tenant, owned)
-	}
+	s.ownedTokens.Delete(s.gen, ownedToken{t.Tenant, t.ID})
 }
 
 func (s *View) checkGroup(g *model.Group) error {

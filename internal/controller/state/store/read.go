@@ -28,9 +28,8 @@ func (s *View) Token(target model.TokenID) *model.Token { return s.tokens.Get(ta
 
 // Tokens lists a tenant's tokens by id or, for id.Fleet, the operator and join tokens.
 func (s *View) Tokens(owner id.Tenant, cursor string, limit int) model.Page[*model.Token] {
-	tokens := s.tokensOf.Get(owner)
 	after, _ := id.ParseAPIToken(cursor)
-	return page(&tokens, after, limit, model.TokenID.String, func(_ model.TokenID, t *model.Token) (*model.Token, bool) { return t, true })
+	return page(tokensOf{s, owner}, after, limit, model.TokenID.String, func(_ model.TokenID, t *model.Token) (*model.Token, bool) { return t, true })
 }
 
 // Counts sizes up the state, at a cost that does not grow with it.

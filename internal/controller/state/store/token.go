@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -33,11 +34,6 @@ func (s *View) CheckNewSecret(owner id.Tenant, hash [32]byte) *model.Error {
 	return nil
 }
 
-func (s *View) TokensOwnedBy(t id.Tenant) []*model.Token {
-	tokens := s.tokensOf.Get(t)
-	return tokens.Values()
-}
-
 // AuthenticateLink returns the token that made a sign-in link, or nil if the link or the token no longer works.
 func (s *View) AuthenticateLink(link [32]byte, now model.Time) *model.Token {
 	t := s.tokenHashes.Get(link)
@@ -52,6 +48,40 @@ func (s *View) AuthenticateLink(link [32]byte, now model.Time) *model.Token {
 type SecretMark uint64
 
 func markOf(hash [32]byte) SecretMark { return SecretMark(binary.BigEndian.Uint64(hash[:])) }
+
+// ownedToken is an entry of the index of tokens by their tenants. One index for all has no object for each tenant.
+type ownedToken struct {
+	owner id.Tenant
+	token model.TokenID
+}
+
+func (a ownedToken) Before(b ownedToken) bool {
+	return a.owner < b.owner || a.owner == b.owner && a.token < b.token
+}
+
+// tokensOf is one tenant's part of that index.
+type tokensOf struct {
+	state *View
+	owner id.Tenant
+}
+
+func (of tokensOf) From(first model.TokenID) iter.Seq2[model.TokenID, *model.Token] {
+	return func(yield func(model.TokenID, *model.Token) bool) {
+		for key := range of.state.ownedTokens.From(ownedToken{of.owner, first}) {
+			if key.owner != of.owner || !yield(key.token, of.state.Token(key.token)) {
+				return
+			}
+		}
+	}
+}
+
+// TokensOwnedBy lists a tenant's tokens by id.
+func (s *View) TokensOwnedBy(owner id.Tenant) (tokens []*model.Token) {
+	for _, t := range (tokensOf{s, owner}).From(0) {
+		tokens = append(tokens, t)
+	}
+	return tokens
+}
 
 // descent is an entry of the index of tokens by their makers.
 type descent struct{ maker, made model.TokenID }
@@ -96,8 +126,7 @@ func (s *View) ExpiredTokens(now model.Time) (ended []model.TokenID) {
 
 // HasTokenNamed reports whether one of a tenant's tokens has the name or, for id.Fleet, any token at all.
 func (s *View) HasTokenNamed(owner id.Tenant, name string) bool {
-	owned := s.tokensOf.Get(owner)
-	tokens := owned.All()
+	tokens := tokensOf{s, owner}.From(0)
 	if owner == id.Fleet {
 		tokens = s.tokens.All()
 	}

@@ -30,7 +30,7 @@ type fleet struct {
 	awaitedNotes    cow.Set[awaitedNote]
 	snapshotReaders cow.Map[id.Snapshot, int] // how many disks are still to be made of each
 	tokenHashes     cow.Map[[32]byte, *model.Token]
-	tokensOf        cow.Map[id.Tenant, cow.Sorted[model.TokenID, *model.Token]]
+	ownedTokens     cow.Set[ownedToken]
 	expiring        cow.Map[model.TokenID, *model.Token]
 	descents        cow.Set[descent]
 	unreviewed      cow.Sorted[model.TokenID, *model.Token] // those that are suspended, or whose maker is unknown
