@@ -103,6 +103,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The snapshots' keys](decisions/snapshot-keys.md)
 - [Readers get frozen copies of the state](decisions/snapshots.md) (partly superseded)
 - [A small tree of our own beneath the sorted containers](decisions/sorted-containers.md)
+- [The layers of the state](decisions/state-layers.md)
 - [The state machine](decisions/state-machine.md) (partly superseded)
 - [The store is sealed](decisions/store-seal.md)
 - [The store](decisions/store.md)
