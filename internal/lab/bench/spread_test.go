@@ -34,8 +34,8 @@ func TestASpreadCountsOnlyHostsThatCameBeforeTheConfirmation(t *testing.T) {
 
 func TestWhyAHostWasLast(t *testing.T) {
 	together, strewn := func(h workload.HostIx) int { return int(h) / 5 }, func(h workload.HostIx) int { return int(h) % 5 }
-	stall := func(from, to time.Duration) []record.Span {
-		return []record.Span{{From: record.Time(from * time.Millisecond), To: record.Time(to * time.Millisecond)}}
+	stall := func(from, to int) []record.Span {
+		return []record.Span{{From: record.Time(time.Duration(from) * time.Millisecond), To: record.Time(time.Duration(to) * time.Millisecond)}}
 	}
 	loading := evenRound()
 	loading[99].Loaded = true
