@@ -24,7 +24,7 @@ type StageReport struct {
 	Slowest map[string]Figure `json:"slowest"`
 }
 
-var stageNames = [...]string{"request", "queue", "commit", "barrier", "second_barrier"}
+var stageNames = [...]string{"unread", "request", "queue", "commit", "barrier", "second_barrier"}
 
 // stageSums are of some changes together.
 type stageSums struct {
