@@ -20,7 +20,7 @@ To deny less, write "tcp/22 from CIDR", "udp to CIDR", "tcp/23 with CIDR" or "in
 "egress tcp/25" is for every address, those of the tenant's other VMs too. Several blocks make one atomic change: quote each that has several words.
 
 A file has an address, a network, a range such as 192.0.2.10-192.0.2.20 or a block on each line. A comment after # or ; describes it.
-CSV with one column of addresses, and JSON, are read too. A column of numbers needs a heading, such as "prefix length" or "note".`
+` + listFileHelp
 
 func blockCommand() *cobra.Command {
 	var shorten, ifPresent bool
@@ -106,7 +106,7 @@ func blockWrite(verb, short string, edit func(client.BlockList) client.Edit) *co
 		})
 	})
 	cmd.Long = short + ".\n\n" + blockHelp
-	cmd.Flags().StringP("file", "f", "", "a list, or - for standard input")
+	listFileFlags(cmd)
 	cmd.Flags().String("only", "", "the direction and `traffic` of those that give none, such as 'ingress tcp/22'")
 	cmd.Flags().StringVar(&by, "by", "", "whose they are: tenant, or operator for those that the tenant cannot lift (default: your token's role)")
 	return cmd
@@ -122,17 +122,8 @@ func (s *Session) readBlocks(args []string) ([]client.Block, error) {
 	if err := list.ReadArguments(args); err != nil {
 		return nil, err
 	}
-	if path, _ := s.Flags().GetString("file"); path != "" {
-		text, err := s.readText(path)
-		if err != nil {
-			return nil, err
-		}
-		if err := list.ReadFile(text); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-	}
-	if list.IPv6 > 0 {
-		fmt.Fprintf(s.ErrOrStderr(), "passing over the IPv6 entries (%d), since VMs have only IPv4\n", list.IPv6)
+	if err := s.readListFile(list); err != nil {
+		return nil, err
 	}
 	if list.Abridged > 0 {
 		fmt.Fprintf(s.ErrOrStderr(), "cutting the long descriptions (%d) to %d bytes\n", list.Abridged, maximum.TextLength)

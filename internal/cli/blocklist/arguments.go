@@ -68,6 +68,18 @@ func (l *List) ReadArguments(args []string) error {
 	return nil
 }
 
+// ReadEntries takes an address list's entries from arguments, which spaces or commas may part.
+func (l *List) ReadEntries(args []string) error {
+	for entry := range strings.FieldsSeq(strings.ReplaceAll(strings.Join(args, " "), ",", " ")) {
+		if isIPv6(entry) {
+			l.IPv6++
+		} else if err := l.add(entry, ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // phrases ends a block at a quote or a comma, after its address, or before the next one's direction. Its "until" may still follow.
 func phrases(args []string) (all []phrase) {
 	var next phrase

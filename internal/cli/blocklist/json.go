@@ -16,7 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 )
 
-// readJSON takes lists, or entries one after another. Each is a string, or an object such as `block list -o json` writes.
+// readJSON takes lists, or entries one after another. Each is a string, an object such as `block list -o json` writes, or a provider's document.
 func (l *List) readJSON(text string) error {
 	for d := jsontext.NewDecoder(strings.NewReader(text)); ; {
 		var entry jsontext.Value
@@ -54,6 +54,9 @@ func (l *List) addJSON(entry jsontext.Value) error {
 			return l.addRow([]cell{{text: line}}, "")
 		}
 	case '{':
+		if !hasCIDR(entry) {
+			return l.addDocument(entry)
+		}
 		var o object
 		err := json.Unmarshal(entry, &o, json.MatchCaseInsensitiveNames(true))
 		if bad, ok := errors.AsType[*json.SemanticError](err); ok {
@@ -66,12 +69,29 @@ func (l *List) addJSON(entry jsontext.Value) error {
 			return errors.New(`the zero time is not a time to end at: leave "expires" out to mean never`)
 		case o.CIDR != "":
 			return l.addObject(o)
-		case o.Others["type"] == "metadata" && !dottedQuad.Match(entry): // published lists end with their date and terms
-			return nil
 		}
 		return fmt.Errorf(`%.80s has no "cidr"`, tidy(string(entry)))
 	}
 	return fmt.Errorf(`%.80s is neither a block in quotes nor an object with a "cidr"`, tidy(string(entry)))
+}
+
+func hasCIDR(entry jsontext.Value) bool {
+	var o struct{ CIDR jsontext.Value }
+	return json.Unmarshal(entry, &o, json.MatchCaseInsensitiveNames(true)) != nil || o.CIDR != nil
+}
+
+func (l *List) addDocument(document jsontext.Value) error {
+	var o struct {
+		Type member `json:"type"`
+	}
+	if json.Unmarshal(document, &o) == nil && o.Type == "metadata" && !dottedQuad.Match(document) { // published lists end with their date and terms
+		return nil
+	}
+	found, err := l.addCatalogue(document)
+	if err == nil && !found {
+		return fmt.Errorf(`%.80s has no "cidr", and no address within it`, tidy(string(document)))
+	}
+	return err
 }
 
 func givesEnd(entry jsontext.Value) bool {
@@ -99,7 +119,10 @@ func (l *List) addObject(o object) error {
 	for _, name := range slices.Sorted(maps.Keys(o.Others)) {
 		others = append(others, cell{text: tidy(string(o.Others[name])), heading: name, role: roleOf(name)})
 	}
-	entry, description, err := complete(tidy(o.CIDR), others)
+	if !l.selection.picks(others) {
+		return nil
+	}
+	entry, description, err := l.purpose.complete(tidy(o.CIDR), others)
 	switch {
 	case err != nil:
 		return err
@@ -111,7 +134,7 @@ func (l *List) addObject(o object) error {
 	case !addressOnly.MatchString(entry):
 		return fmt.Errorf("the cidr %.80q is not an address, a network or a range", entry)
 	}
-	blocks, err := parse(entry, l.only)
+	blocks, err := l.purpose.parse(entry, l.only)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (l *List) readLines(text string) error {
 	}
 	t, rest := cutHeading(text)
 	for rest != "" {
-		cells, comment, after, err := t.cutRow(rest)
+		cells, comment, after, err := t.cutRow(rest, l.purpose)
 		if err == nil && slices.ContainsFunc(cells, func(c cell) bool { return c.text != "" }) {
 			err = l.addRow(cells, comment)
 		}
@@ -54,7 +54,11 @@ func (l *List) readLines(text string) error {
 }
 
 func (l *List) addRow(cells []cell, comment string) error {
-	entry, description, err := readRow(cells)
+	nameGeofeed(cells)
+	if !l.selection.picks(cells) {
+		return nil
+	}
+	entry, description, err := l.purpose.readRow(joinSpan(cells))
 	switch {
 	case err != nil:
 		return err
@@ -73,17 +77,24 @@ var (
 
 // cutHeading takes the heading from a text that has one, with any titles above it.
 func cutHeading(text string) (t table, rest string) {
+	var comment string // the last that says anything
 	rest = text
 	for unread := text; unread != "" && t.columns == nil; {
 		var line string
 		line, unread, _ = strings.Cut(unread, "\n")
 		if start := strings.TrimSpace(line); start == "" || start[0] == '#' || start[0] == ';' {
+			if strings.Trim(start, "#; ") != "" {
+				comment = start
+			}
 			continue
 		}
 		if notTitle.MatchString(line) {
+			if t = commentedHeading(comment); t.columns != nil {
+				rest = text[max(0, len(text)-len(unread)-len(line)-1):]
+			}
 			break
 		}
-		separator := slices.MaxFunc([]rune("\t;,|"), func(a, b rune) int { return strings.Count(line, string(a)) - strings.Count(line, string(b)) })
+		separator := separatorOf(line)
 		names, _, err := cutRecord(line, separator)
 		switch {
 		case err != nil || notHeading.MatchString(line):
@@ -97,6 +108,10 @@ func cutHeading(text string) (t table, rest string) {
 		}
 	}
 	return t, rest
+}
+
+func separatorOf(heading string) rune {
+	return slices.MaxFunc([]rune("\t;,|"), func(a, b rune) int { return strings.Count(heading, string(a)) - strings.Count(heading, string(b)) })
 }
 
 var quotedCell = regexp.MustCompile(`(^|[,;\t|]) *"`)
@@ -126,7 +141,7 @@ func cutRecord(text string, separator rune) (cells []string, rest string, err er
 }
 
 // cutRow takes a text's first row. A line that is all comment has no cells.
-func (t table) cutRow(text string) (cells []cell, comment, rest string, _ error) {
+func (t table) cutRow(text string, p purpose) (cells []cell, comment, rest string, _ error) {
 	line, rest, _ := strings.Cut(text, "\n")
 	switch start := strings.TrimSpace(line); {
 	case start == "" || start[0] == ';' && t.separator != ';':
@@ -137,7 +152,7 @@ func (t table) cutRow(text string) (cells []cell, comment, rest string, _ error)
 		}
 		return nil, "", rest, nil
 	case t.columns == nil:
-		return cutLine(text)
+		return p.cutLine(text)
 	}
 	texts, rest, err := cutRecord(text, t.separator)
 	cells = make([]cell, len(texts))
@@ -157,7 +172,7 @@ var beforeComment = regexp.MustCompile(`^( *("[^"]*")+)?([,\t] *("[^"]*")+|[^#;\
 var spacedSemicolon = regexp.MustCompile(`^[^;\n]*[ \t];`)
 
 // cutLine is cutRow for a file with no heading.
-func cutLine(text string) (cells []cell, comment, rest string, _ error) {
+func (p purpose) cutLine(text string) (cells []cell, comment, rest string, _ error) {
 	body := beforeComment.FindString(text)
 	marked, rest, _ := strings.Cut(text[len(body):], "\n")
 	if whole := (cell{text: tidy(body)}); whole.isEntry() {
@@ -188,10 +203,10 @@ func cutLine(text string) (cells []cell, comment, rest string, _ error) {
 	}
 	for _, c := range looseCells(doubted, ';', r) {
 		if c.isEntry() || c.mayBelongTo(before) {
-			return nil, "", "", strayWords(c.text)
+			return nil, "", "", p.strayWords(c.text)
 		}
-		if r == afterSemicolon && c.exempts() {
-			return nil, "", "", c.exempted()
+		if err := p.checkTaken(c); r == afterSemicolon && err != nil {
+			return nil, "", "", err
 		}
 	}
 	return cells, marked[1:], rest, nil

@@ -1,4 +1,4 @@
-// Package blocklist reads blocks as people type, save and publish them: as arguments, lines, tables and JSON.
+// Package blocklist reads blocks, and the entries of address lists, as people type, save and publish them: as arguments, lines, tables and JSON.
 //
 // Input is understood whole or refused. Whatever could be an address, a prefix length or traffic is either part of a block,
 // or is marked as a description by a comment sign or by its column's heading.
@@ -16,16 +16,25 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/maximum"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// List gathers blocks. After an error it holds only a part of the input.
+// List gathers blocks, or else an address list's entries. After an error it holds only a part of the input.
 type List struct {
 	Blocks []client.Block
+	// Entries are distinct.
+	Entries []string
 	// IPv6 counts the entries that were passed over, and Abridged the descriptions that were cut to the length that a block can have.
 	IPv6, Abridged int
 
-	only string
+	only      string
+	purpose   purpose
+	selection selection
+	entered   map[policy.Prefix]bool
 }
+
+// NewAddressList returns a List that gathers Entries.
+func NewAddressList() *List { return &List{purpose: forList, entered: map[policy.Prefix]bool{}} }
 
 // New takes the direction and traffic for the entries that are just addresses, which may be empty.
 func New(only string) (*List, error) {
@@ -40,10 +49,14 @@ func New(only string) (*List, error) {
 // ReadFile takes the text of a file in any of its forms.
 func (l *List) ReadFile(text string) error {
 	text = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(text)
+	read := l.readLines
 	if start := strings.TrimSpace(text); strings.HasPrefix(start, "[") || strings.HasPrefix(start, "{") {
-		return l.readJSON(text)
+		read = l.readJSON
 	}
-	return l.readLines(text)
+	if err := read(text); err != nil {
+		return err
+	}
+	return l.selection.check()
 }
 
 const quad = `\d+\.\d+\.\d+\.\d+`
@@ -68,7 +81,7 @@ func tidy(text string) string {
 }
 
 // parse reads a tidy entry: a block as ruletext has it, or a range of addresses, which may stand for several.
-func parse(entry, only string) (blocks []client.Block, _ error) {
+func (p purpose) parse(entry, only string) (blocks []client.Block, _ error) {
 	lines := []string{entry}
 	if m := leadingRange.FindStringSubmatch(entry); m != nil {
 		span, err := netipx.ParseIPRange(m[1] + "-" + m[2])
@@ -76,16 +89,19 @@ func parse(entry, only string) (blocks []client.Block, _ error) {
 			return nil, fmt.Errorf("%.80q is not a range from a lower address to a higher one", entry)
 		}
 		lines = nil
-		for _, p := range span.Prefixes() {
-			lines = append(lines, p.String()+m[3])
+		for _, network := range span.Prefixes() {
+			lines = append(lines, network.String()+m[3])
 		}
 	}
 	for _, line := range lines {
 		if leadingAddress.MatchString(line) {
 			if _, rest, more := strings.Cut(line, " "); more && !strings.HasPrefix(strings.ToLower(rest), "until ") {
-				return nil, strayWords(rest)
+				return nil, p.strayWords(rest)
 			}
 			line = strings.TrimSpace(only + " " + line)
+		}
+		if p == forList && !addressOnly.MatchString(line) {
+			return nil, notAddresses(entry)
 		}
 		b, bad := ruletext.ParseBlock(line)
 		if bad != nil {
@@ -97,7 +113,7 @@ func parse(entry, only string) (blocks []client.Block, _ error) {
 }
 
 func (l *List) add(entry, description string) error {
-	blocks, err := parse(entry, l.only)
+	blocks, err := l.purpose.parse(entry, l.only)
 	if err != nil {
 		return err
 	}
@@ -106,6 +122,9 @@ func (l *List) add(entry, description string) error {
 
 // keep gives the description to those that have none.
 func (l *List) keep(blocks []client.Block, description string) error {
+	if l.purpose == forList {
+		return l.enter(blocks)
+	}
 	if len(l.Blocks)+len(blocks) > maximum.BlocksListed {
 		return fmt.Errorf("the list has over %d entries, and a tenant can have %d blocks", maximum.BlocksListed, maximum.Blocks)
 	}
@@ -117,6 +136,23 @@ func (l *List) keep(blocks []client.Block, description string) error {
 			}
 		}
 		l.Blocks = append(l.Blocks, b)
+	}
+	return nil
+}
+
+// enter takes the blocks' networks as entries.
+func (l *List) enter(blocks []client.Block) error {
+	for _, b := range blocks {
+		flows, _ := ruletext.CompileBlock(b) // Each has been checked.
+		if flows.Direction != policy.Both || flows.Proto != policy.AnyProto || b.Term != (client.Term{}) {
+			return notAddresses(ruletext.FormatBlock(b))
+		}
+		if !l.entered[flows.CIDR] {
+			l.entered[flows.CIDR], l.Entries = true, append(l.Entries, flows.CIDR.String())
+		}
+	}
+	if len(l.Entries) > maximum.ListEntries {
+		return fmt.Errorf("the list has over %d entries, which is the most that all of a tenant's lists can have together", maximum.ListEntries)
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ var (
 	lengthHeading    = regexp.MustCompile(`^((ip|ipv|net|network|subnet) ?)?(((prefix|cidr|mask) ?)+(len|length|size|bits)?|len|length|bits)$`)
 	qualifierHeading = regexp.MustCompile(`\b([ds]?ports?|proto|protocols?|direction|traffic|until|till|expir\w*|ttl|valid (to|thru|through))\b|^ends?( at| on| date| time)?$`)
 	addressHeading   = regexp.MustCompile(`\b(ip|ipv|ipaddress|add?r\w*|net|network|subnet|cidr|prefix|range|host|source|src|\w*block\w*|\w*list)(e?s)?\b`)
-	noteHeading      = regexp.MustCompile(`\b(desc|description|comment|note|remark|reason|why|name|label|tag|category|categories|ticket|id|country|date|time|timestamp|epoch|seen|added|created|updated|modified|year|score|confidence|severity|priority|rank|asn)s?\b`)
+	noteHeading      = regexp.MustCompile(`\b(desc|description|comment|note|remark|reason|why|name|label|tag|category|categories|ticket|id|country|date|time|timestamp|epoch|seen|added|created|updated|modified|year|score|confidence|severity|priority|rank|asn|latitude|longitude|postal|zip)s?\b`)
 	sizeHeading      = regexp.MustCompile(`\b(bits?|bitcount|\w*mask\w*|prefixlen\w*|slash)\b`)
 	startHeading     = regexp.MustCompile(`\b(start\w*|first|begin\w*|base|from|net|network|subnet|range|prefix|cidr)\b`)
 	amountHeading    = regexp.MustCompile(`^((count|total|number) ?)+$`)
@@ -68,13 +68,11 @@ func roleOf(heading string) role {
 		return qualifier
 	case sizeHeading.MatchString(words): // "number of bits" may count the host's or the network's
 		return unnamed
-	case noteHeading.MatchString(words), tallyHeading.MatchString(words) && !addressHeading.MatchString(words): // a count of addresses is a network's size
+	case noteHeading.MatchString(words), tallyHeading.MatchString(words) && (!addressHeading.MatchString(words) || strings.HasSuffix(words, "lists")): // a count of addresses is a network's size
 		return note
 	}
 	return unnamed
 }
-
-const exemptionWords = `allow(ed)?|accept|permit|(allow|white)list(ed)?|unblock(ed)?`
 
 var (
 	// addressOnly matches what is meant as nothing but an address, a network or a range, even if it is mistyped.
@@ -89,14 +87,6 @@ var (
 	// conduct matches a report of what an address did, and order a word that says what to do about it.
 	conduct = regexp.MustCompile(`(?i)\b(\w*scan|prob(e|ing)|attack|attempt|brute|flood|spam|abus|exploit|tried)`)
 	order   = regexp.MustCompile(`(?i)\b(only|just|except|but|not|block|deny|drop|allow)\b`)
-	// exemption matches a cell which says that its row is not to be blocked.
-	exemption = regexp.MustCompile(`(?i)^(` + exemptionWords + `)$`)
-	// So does switchedOff, under a switchHeading.
-	switchHeading = regexp.MustCompile(`^(is )?(active|enabled?|block(ed)?|status|state)$`)
-	switchedOff   = regexp.MustCompile(`(?i)^(false|no?|0|off|inactive|disabled|not[ _-](active|enabled|blocked))$`)
-	// And so does switchedOn, under an exemptionHeading.
-	exemptionHeading = regexp.MustCompile(`^(is )?(inactive|disabled?|` + exemptionWords + `)$`)
-	switchedOn       = regexp.MustCompile(`(?i)^(true|y(es)?|1|on|x)$`)
 	// lengthPart matches a prefix length that a word names, or that a separator parts from the rest of its cell.
 	lengthPart = regexp.MustCompile(`(?i)(^|[,;|]) *([0-2]?\d|3[0-2])(\.0+)? *($|[,;|])|^\d\d?[ -]?bits?\b|^/ ?\d|^(prefix|(net)?mask|cidr|bits|len|length| )+[ :=/]*\d\d?\b`)
 	// lengthCell allows for a spreadsheet's decimals.
@@ -107,18 +97,6 @@ var (
 
 	errSeveralAddresses = errors.New("it has several addresses or blocks: give each its own line, and write a range as FIRST-LAST and a network as ADDRESS/BITS")
 )
-
-// strayWords refuses what follows an address with nothing to mark it as a description.
-func strayWords(text string) error {
-	switch {
-	case dottedQuad.MatchString(text):
-		return errSeveralAddresses
-	case strayEnd.MatchString(text):
-		return errors.New("its network or range is in pieces: write a network as ADDRESS/BITS with no space, and a range as FIRST-LAST with both addresses in full")
-	}
-	return fmt.Errorf(`%.40q could be a part of the block, or its description: write a network as ADDRESS/BITS, traffic as in "tcp/22 from ADDRESS" and a description after #, `+
-		`or give its column the heading "prefix length" or "note"`, text)
-}
 
 // isEntry reports whether the cell is meant as the row's block.
 func (c cell) isEntry() bool {
@@ -133,20 +111,20 @@ func (c cell) isEntry() bool {
 }
 
 // readRow returns a row's one entry, and the rest as its description.
-func readRow(cells []cell) (entry, description string, _ error) {
+func (p purpose) readRow(cells []cell) (entry, description string, _ error) {
 	underIP := func(c cell) bool { return c.heading != "" && ipHeading.MatchString(headingWords(c.heading)) }
 	hasIPColumn := slices.ContainsFunc(cells, underIP)
 	cells = slices.DeleteFunc(cells, func(c cell) bool { return c.text == "" && c.role != prefixLength })
 	i := slices.IndexFunc(cells, cell.isEntry)
 	if i < 0 { // The likeliest cell says what is wrong.
 		i = max(0, slices.IndexFunc(cells, func(c cell) bool { return dottedQuad.MatchString(c.text) }))
-		if _, err := parse(cells[i].text, ""); err != nil {
+		if _, err := p.parse(cells[i].text, ""); err != nil {
 			return "", "", err
 		}
 	}
 	entry = cells[i].text
 	if heading := cells[i].heading; hasIPColumn && len(cells) > 1 && !namesOnlyAddresses(heading) {
-		return "", "", fmt.Errorf("its only address, %.40s, is under %.40q, and not in the column of the addresses to block", entry, heading)
+		return "", "", fmt.Errorf("its only address, %.40s, is under %.40q, and not in the column of the addresses", entry, heading)
 	}
 	if mayBeginNetwork.MatchString(entry) && startHeading.MatchString(headingWords(cells[i].heading)) {
 		for j, c := range cells {
@@ -155,11 +133,11 @@ func readRow(cells []cell) (entry, description string, _ error) {
 			}
 		}
 	}
-	return complete(entry, slices.Delete(cells, i, i+1))
+	return p.complete(entry, slices.Delete(cells, i, i+1))
 }
 
 // complete gives an entry the length that another cell has, and makes a description of the rest.
-func complete(entry string, others []cell) (_, description string, err error) {
+func (p purpose) complete(entry string, others []cell) (_, description string, err error) {
 	var notes []string
 	for _, c := range others {
 		switch {
@@ -172,11 +150,11 @@ func complete(entry string, others []cell) (_, description string, err error) {
 		case c.role == prefixLength:
 			entry, err = withLength(entry, c)
 		case c.role == qualifier:
-			err = fmt.Errorf(`%.40q under %.40q would not be a part of the block: write whole blocks, such as "tcp/22 from ADDRESS until TIME", or leave that out and use --only or --ttl`, c.text, c.heading)
-		case c.exempts():
-			err = c.exempted()
+			err = p.strayQualifier(c)
+		case p.checkTaken(c) != nil:
+			err = p.checkTaken(c)
 		case c.mayBelongTo(entry):
-			err = strayWords(c.text)
+			err = p.strayWords(c.text)
 		default:
 			notes = append(notes, c.text)
 		}
@@ -185,21 +163,6 @@ func complete(entry string, others []cell) (_, description string, err error) {
 		}
 	}
 	return entry, strings.Join(notes, " "), nil
-}
-
-// exempts reports whether the cell says that its row is not to be blocked.
-func (c cell) exempts() bool {
-	return exemption.MatchString(c.text) ||
-		switchedOff.MatchString(c.text) && switchHeading.MatchString(headingWords(c.heading)) ||
-		switchedOn.MatchString(c.text) && exemptionHeading.MatchString(headingWords(c.heading))
-}
-
-func (c cell) exempted() error {
-	said := strconv.Quote(c.text)
-	if c.heading != "" {
-		said += fmt.Sprintf(" under %.40q", c.heading)
-	}
-	return fmt.Errorf("it says %s, and every row is blocked: leave this one out", said)
 }
 
 func (c cell) mayBelongTo(entry string) bool {

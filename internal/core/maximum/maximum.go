@@ -8,4 +8,6 @@ const (
 	Blocks = 10_000
 	// BlocksListed leaves one list room for repeats.
 	BlocksListed = 2 * Blocks
+	// ListEntries is how many entries a tenant's address lists can have together. The largest provider's file has about 38,000.
+	ListEntries = 50_000
 )
