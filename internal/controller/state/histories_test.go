@@ -199,7 +199,7 @@ func TestASaveAndLoadAfterAnyCommandChangesNothing(t *testing.T) {
 	for seed := range *historySeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			r := &anyCommands{randomCommands: &randomCommands{fixture: newFixture(t, 3, "10.0.0.0/28"), Rand: rand.New(rand.NewPCG(seed, 1))}}
+			r := &anyCommands{randomCommands: &randomCommands{fixture: newFixture(t, 3, "10.0.0.0/28"), Rand: rand.New(rand.NewPCG(seed, 1)), lists: seed%2 == 1}}
 			if seed%4 > 0 {
 				r.addGuests()
 			}

@@ -31,6 +31,8 @@ type randomCommands struct {
 	last apply.Command
 	// guestShare is the weight of guestCommand, against 115 for all other commands.
 	guestShare int
+	// lists has it draw address lists, and rules that name them.
+	lists bool
 }
 
 func pick[T any](r *rand.Rand, items []T) (item T) {
@@ -52,6 +54,9 @@ func (r *randomCommands) groupName(t id.Tenant) string {
 
 func (r *randomCommands) rule(t id.Tenant) model.RuleSpec {
 	spec := tcp(uint16(r.IntN(2)), pick(r.Rand, []string{"10.0.0.0/8", r.groupName(t)}))
+	if r.lists && r.IntN(3) == 0 {
+		spec = tcp(spec.Rule.Lo, r.name("@l"))
+	}
 	spec.Term = r.term()
 	return spec
 }
@@ -68,6 +73,10 @@ func (r *randomCommands) blocks() *change.BlockList {
 }
 
 func (r *randomCommands) edit(t id.Tenant) change.Edit {
+	if r.lists && r.IntN(6) == 0 {
+		put := putList(r.name("l"), r.name("192.0.2.")+"/32", r.name("192.0.")+".0/24")
+		return pick(r.Rand, []change.Edit{put, put, putList(r.name("l")), deleteList(r.name("l"))})
+	}
 	g, v := r.groupName(t), model.VMRef{Name: r.name("v")}
 	if t != 0 && r.IntN(10) > 0 {
 		v.Name = pick(r.Rand, namesIn(r.TenantEntry(t).VMNames()))
@@ -134,7 +143,7 @@ func (r *randomCommands) next() apply.Command {
 		c = pick(r.Rand, []apply.Command{
 			{CreateTenant: &apply.CreateTenant{Name: r.name("t")}}, {CreateTenant: &apply.CreateTenant{Name: r.name("t")}},
 			{DeleteTenant: &apply.DeleteTenant{Tenant: pick(r.Rand, []id.Tenant{t, 1})}},
-			{SetQuotas: &apply.SetQuotas{Tenant: t, Quotas: model.Quotas{VMs: 6, CPUs: 90, MemoryMiB: 1 << 20, Groups: 4, Rules: 8, RulesPerGroup: 2, GroupsPerVM: 2, MembersPerGroup: 3, Floating: new(2), TextMiB: nil, DiskMiB: new(500), Snapshots: nil, SnapshotMiB: nil, Blocks: new(4)}}},
+			{SetQuotas: &apply.SetQuotas{Tenant: t, Quotas: model.Quotas{VMs: 6, CPUs: 90, MemoryMiB: 1 << 20, Groups: 4, Rules: 8, RulesPerGroup: 2, GroupsPerVM: 2, MembersPerGroup: 3, Floating: new(2), TextMiB: nil, DiskMiB: new(500), Snapshots: nil, SnapshotMiB: nil, Blocks: new(4), Lists: new(3), ListEntries: new(5)}}},
 			{CreateToken: &apply.CreateToken{Role: model.RoleTenant, Tenant: t, Hash: model.HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &apply.CordonHost{Host: h, Cordoned: false}}, {CordonHost: &apply.CordonHost{Host: h, Cordoned: false}},
 			{SetAPICertificate: &apply.SetAPICertificate{Certificate: []*model.APICertificate{nil, {Chain: "chain", Key: "key", Names: []string{"api.example.com"}, NotAfter: r.Int64N(1 << 32)}}[r.IntN(2)]}},
@@ -214,10 +223,10 @@ func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
 // Another is loaded with it, and skips nothing. It must refuse alike, or voters would halt.
 func TestRandomHistories(t *testing.T) {
 	outcomes, reached := map[model.Code]int{}, map[string]bool{}
-	for seed := range uint64(12) {
+	for seed := range uint64(15) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRandomCommands(t, seed)
-			if seed >= 8 {
+			if r.lists = seed >= 12; seed >= 8 && !r.lists {
 				r.addGuests()
 			}
 			twin, voter := reload(t, r.Live), reload(t, r.Live)
@@ -311,7 +320,7 @@ func checkIndexes(t *testing.T, s *Live) {
 		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.ExpiringGroups()), due), g.NextDeadline() != 0)
 		for _, r := range g.Rules {
 			if r.Peer != 0 {
-				equal(t, "a rule's peer exists", s.Group(g.Tenant, model.GroupRef{ID: r.Peer}) != nil, true)
+				equal(t, "a rule's peer exists", s.PeerName(g.Tenant, r.Peer) != "", true)
 				if referrers[r.Peer] == nil {
 					referrers[r.Peer] = map[id.Group]int{}
 				}

@@ -82,6 +82,9 @@ var shownKinds = []shownKind{
 			}
 			return all
 		}, func(b *model.Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
+	kindOf("address lists", "Tenant Version", func(_ *store.View, l *model.AddressList) any {
+		return []any{model.ChangesOfLists([]model.Diff[model.AddressList]{{After: l}}), l.Entries}
+	}, (*store.View).AllLists, func(l *model.AddressList) any { return l.ID }),
 	kindOf("floating addresses", "Tenant Taken Attached Detached Doubted", func(_ *store.View, f *model.Floating) any { return []any{f.Addr, f.Returns} },
 		func(s *store.View) []*model.Floating { return s.AllFloating() }, func(f *model.Floating) any { return f.Addr }),
 	kindOf("tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
@@ -237,6 +240,7 @@ func mentions(r *model.Record, key string) bool {
 		return true
 	}
 	return strings.Contains(fmt.Sprint(r.What, r.Taken, r.Released, r.Forsaken, r.Objects, each(r.Groups, func(g model.GroupChange) id.Group { return g.ID }),
+		each(r.Lists, func(l model.ListChange) id.Group { return l.ID }),
 		each(r.VMs, func(v model.VMChange) []any {
 			if was, now := cmp.Or(v.Before, new(model.VMFacts)).Floating, cmp.Or(v.After, new(model.VMFacts)).Floating; was != now {
 				return []any{v.ID, was, now}

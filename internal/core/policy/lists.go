@@ -11,6 +11,9 @@ import (
 // An address list is a group whose members are outside addresses. So a rule names one as its Peer, and its id is drawn with those of groups.
 // It never holds a VM's end of a flow, nor a masqueraded caller, whose address says nothing of it.
 
+// ListMark comes before a list's name, where a rule names its peer. No group's name can begin with it.
+const ListMark = "@"
+
 // MostLists is how many lists may hold one address at one version. The kernel filter has room for a few more groups at an end.
 const MostLists = 12
 
@@ -50,7 +53,7 @@ type entryLife struct {
 	Span
 }
 
-func (e *entryLife) network() Prefix { return Prefix{Addr(e.key >> 8), uint8(e.key)} }
+func (e *entryLife) network() Prefix { return prefixOf(e.key) }
 
 func (e *entryLife) before(key uint64, list id.Group) bool {
 	return e.key < key || e.key == key && e.list < list

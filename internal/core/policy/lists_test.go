@@ -48,6 +48,10 @@ func TestNetworksAreSetsOfPrefixes(t *testing.T) {
 		if want := !slices.ContainsFunc(ps, func(p Prefix) bool { return !inner(p, qs) && !slices.Contains(qs, p) }); a.Within(b) != want {
 			t.Fatalf("that %v is within %v is %v", ps, qs, !want)
 		}
+		_, shared := HeldByMoreThan(1, []Networks{a, b})
+		if shared != slices.ContainsFunc(slices.Concat(ps, qs), func(p Prefix) bool { return holds(ps, p.Addr) && holds(qs, p.Addr) }) {
+			t.Fatalf("that %v and %v share an address is %v", ps, qs, shared)
+		}
 		if p, held := a.Holding(100); held != holds(ps, 100) || held && (!p.Contains(100) || !slices.Contains(ps, p)) {
 			t.Fatalf("of %v, %v holds the address", ps, p)
 		}

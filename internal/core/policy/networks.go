@@ -16,6 +16,8 @@ const networkSize = 5
 // key orders prefixes as Networks does.
 func (p Prefix) key() uint64 { return uint64(p.Addr)<<8 | uint64(p.Bits) }
 
+func prefixOf(key uint64) Prefix { return Prefix{Addr(key >> 8), uint8(key)} }
+
 // NetworksOf packs prefixes that are in any order, and may repeat. It sorts its argument.
 func NetworksOf(prefixes ...Prefix) Networks {
 	slices.SortFunc(prefixes, func(p, q Prefix) int { return cmp.Compare(p.key(), q.key()) })
@@ -120,4 +122,26 @@ func (n Networks) Within(other Networks) bool {
 		}
 	}
 	return true
+}
+
+// HeldByMoreThan returns a network that lies within more than so many of some sets, if there is one.
+func HeldByMoreThan(most int, sets []Networks) (Prefix, bool) {
+	var keys []uint64
+	for _, set := range sets {
+		for p := range set.Outermost().All {
+			keys = append(keys, p.key())
+		}
+	}
+	slices.Sort(keys)
+	var around []Prefix // each holds the next
+	for _, key := range keys {
+		p := prefixOf(key)
+		for len(around) > 0 && !around[len(around)-1].Covers(p) {
+			around = around[:len(around)-1]
+		}
+		if around = append(around, p); len(around) > most {
+			return p, true
+		}
+	}
+	return Prefix{}, false
 }

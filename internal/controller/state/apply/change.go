@@ -24,7 +24,7 @@ func (c *Command) DryRun(s *store.View) (Preview, *model.Error) {
 	if err != nil {
 		return Preview{}, err
 	}
-	return Preview{Ops: *e.Of(c.Change.Tenant), Groups: e.Groups, VMs: e.VMs, Blocks: e.Blocks, Quarantines: ed.Quarantines}, nil
+	return Preview{Ops: *e.Of(c.Change.Tenant), Groups: e.Groups, VMs: e.VMs, Blocks: e.Blocks, Lists: e.Lists, Quarantines: ed.Quarantines}, nil
 }
 
 func (w *write) change(c *change.Change) *model.Error {
@@ -103,6 +103,8 @@ func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *model.Error {
 		switch op := &ops[i]; {
 		case op.Kind == policy.AddRule && table.RuleTurns(op.Group) >= OwnRuleTurns && shared() >= SharedRuleTurns:
 			return model.Refuse(model.CodeWindowFull, "", waiting, "group "+op.Group.String())
+		case op.Kind == policy.AddEntries && table.ListTurns() >= policy.MostListTurns:
+			return model.Refuse(model.CodeWindowFull, "", waiting, "the tenant's address lists")
 		case op.Kind == policy.PutVM && table.VMTurns(op.VM.Addr, MaxVMTurns) == MaxVMTurns:
 			was := table.Newest(op.VM.Addr).Groups
 			if slices.ContainsFunc(op.VM.Groups, func(g id.Group) bool { return !slices.Contains(was, g) && w.TenantOrNone(t).InRules(g) }) {
@@ -116,9 +118,10 @@ func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *model.Error {
 // Preview is what a change would do.
 type Preview struct {
 	Ops []policy.Op
-	// Groups and VMs hold each object that would differ.
+	// Groups, VMs and Lists hold each object that would differ.
 	Groups []model.Diff[model.Group]
 	VMs    []model.Diff[model.VM]
+	Lists  []model.Diff[model.AddressList]
 	Blocks []model.BlockChange
 	// Quarantines are those that the whole tenant would have.
 	Quarantines []model.Quarantine

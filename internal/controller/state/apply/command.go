@@ -161,6 +161,8 @@ type SetQuotas struct {
 	PatchSnapshots   *int `cbor:"420,keyasint,omitzero"`
 	PatchSnapshotMiB *int `cbor:"421,keyasint,omitzero"`
 	PatchBlocks      *int `cbor:"460,keyasint,omitzero"`
+	PatchLists       *int `cbor:"1280,keyasint,omitzero"`
+	PatchListEntries *int `cbor:"1281,keyasint,omitzero"`
 	// IfStill, if set, refuses the command unless the tenant has just these quotas.
 	IfStill *model.Quotas `cbor:"461,keyasint,omitzero"`
 }

@@ -27,6 +27,11 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 		t := w.EditTenant(diff.Either().Tenant)
 		t.PolicyVersion, t.GroupsVersion = w.version, w.version
 	}
+	for _, diff := range e.Lists {
+		w.StoreList(diff)
+		t := w.EditTenant(diff.Either().Tenant)
+		t.PolicyVersion, t.GroupsVersion = w.version, w.version
+	}
 	for _, diff := range e.VMs {
 		was, now := diff.Before, diff.After
 		w.followDisk(d, was, now)

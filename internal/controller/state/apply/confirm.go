@@ -18,6 +18,7 @@ func (w *write) restatesPending(c *change.Change, ed *change.Editor, ops []polic
 	}
 	pending := ed.MayLift || max(ed.Tenant.Lifted, w.Ledger().RestoredAt()) >= oldest || c.WholePolicy && ed.Tenant.PolicyVersion >= oldest ||
 		slices.ContainsFunc(ed.Groups.Diffs, func(d model.Diff[model.Group]) bool { return d.Before != nil && d.Before.Version >= oldest }) ||
+		slices.ContainsFunc(ed.Lists.Diffs, func(d model.Diff[model.AddressList]) bool { return d.Before != nil && d.Before.Version >= oldest }) ||
 		slices.ContainsFunc(ed.VMs.Diffs, func(d model.Diff[model.VM]) bool { return d.Before != nil && d.Before.Version >= oldest })
 	return pending && !w.Ledger().Grants(c.Tenant, ops)
 }

@@ -1152,13 +1152,15 @@ func readPackedCreateTenant(r *pack.Reader, x *CreateTenant) {
 func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Tenant != 0, 0)
-	has1 |= pack.Bit(x.Quotas.VMs != 0 || x.Quotas.CPUs != 0 || x.Quotas.MemoryMiB != 0 || x.Quotas.Groups != 0 || x.Quotas.Rules != 0 || x.Quotas.RulesPerGroup != 0 || x.Quotas.GroupsPerVM != 0 || x.Quotas.MembersPerGroup != 0 || x.Quotas.Floating != nil || x.Quotas.TextMiB != nil || x.Quotas.DiskMiB != nil || x.Quotas.Snapshots != nil || x.Quotas.SnapshotMiB != nil || x.Quotas.Blocks != nil, 1)
+	has1 |= pack.Bit(x.Quotas.VMs != 0 || x.Quotas.CPUs != 0 || x.Quotas.MemoryMiB != 0 || x.Quotas.Groups != 0 || x.Quotas.Rules != 0 || x.Quotas.RulesPerGroup != 0 || x.Quotas.GroupsPerVM != 0 || x.Quotas.MembersPerGroup != 0 || x.Quotas.Floating != nil || x.Quotas.TextMiB != nil || x.Quotas.DiskMiB != nil || x.Quotas.Snapshots != nil || x.Quotas.SnapshotMiB != nil || x.Quotas.Blocks != nil || x.Quotas.Lists != nil || x.Quotas.ListEntries != nil, 1)
 	has1 |= pack.Bit(x.PatchDiskMiB != nil, 2)
 	has1 |= pack.Bit(x.Patch != nil, 3)
 	has1 |= pack.Bit(x.PatchSnapshots != nil, 4)
 	has1 |= pack.Bit(x.PatchSnapshotMiB != nil, 5)
 	has1 |= pack.Bit(x.PatchBlocks != nil, 6)
 	has1 |= pack.Bit(x.IfStill != nil, 7)
+	has1 |= pack.Bit(x.PatchLists != nil, 8)
+	has1 |= pack.Bit(x.PatchListEntries != nil, 9)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Tenant))
@@ -1184,11 +1186,17 @@ func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	if has1&(1<<7) != 0 {
 		b = appendPackedModelQuotas(b, &(*x.IfStill))
 	}
+	if has1&(1<<8) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.PatchLists)))
+	}
+	if has1&(1<<9) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.PatchListEntries)))
+	}
 	return b
 }
 
 func readPackedSetQuotas(r *pack.Reader, x *SetQuotas) {
-	has1 := r.Mask(8)
+	has1 := r.Mask(10)
 	if has1&(1<<0) != 0 {
 		x.Tenant = id.Tenant(r.Number())
 	}
@@ -1218,6 +1226,14 @@ func readPackedSetQuotas(r *pack.Reader, x *SetQuotas) {
 	if has1&(1<<7) != 0 {
 		x.IfStill = new(model.Quotas)
 		readPackedModelQuotas(r, &(*x.IfStill))
+	}
+	if has1&(1<<8) != 0 {
+		x.PatchLists = new(int)
+		(*x.PatchLists) = int(r.Number())
+	}
+	if has1&(1<<9) != 0 {
+		x.PatchListEntries = new(int)
+		(*x.PatchListEntries) = int(r.Number())
 	}
 }
 
@@ -2620,6 +2636,8 @@ func appendPackedChangeEdit(b []byte, x *change.Edit) []byte {
 	has1 |= pack.Bit(x.RemoveBlocks != nil, 35)
 	has1 |= pack.Bit(x.SetBlocks != nil, 36)
 	has1 |= pack.Bit(x.LimitVM != nil, 37)
+	has1 |= pack.Bit(x.PutList != nil, 38)
+	has1 |= pack.Bit(x.DeleteList != nil, 39)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.IfVersion))
@@ -2728,11 +2746,17 @@ func appendPackedChangeEdit(b []byte, x *change.Edit) []byte {
 	if has1&(1<<37) != 0 {
 		b = appendPackedChangeLimitVM(b, &(*x.LimitVM))
 	}
+	if has1&(1<<38) != 0 {
+		b = appendPackedChangePutList(b, &(*x.PutList))
+	}
+	if has1&(1<<39) != 0 {
+		b = appendPackedChangeDeleteList(b, &(*x.DeleteList))
+	}
 	return b
 }
 
 func readPackedChangeEdit(r *pack.Reader, x *change.Edit) {
-	has1 := r.Mask(38)
+	has1 := r.Mask(40)
 	if has1&(1<<0) != 0 {
 		x.IfVersion = id.Version(r.Number())
 	}
@@ -2877,6 +2901,14 @@ func readPackedChangeEdit(r *pack.Reader, x *change.Edit) {
 		x.LimitVM = new(change.LimitVM)
 		readPackedChangeLimitVM(r, &(*x.LimitVM))
 	}
+	if has1&(1<<38) != 0 {
+		x.PutList = new(change.PutList)
+		readPackedChangePutList(r, &(*x.PutList))
+	}
+	if has1&(1<<39) != 0 {
+		x.DeleteList = new(change.DeleteList)
+		readPackedChangeDeleteList(r, &(*x.DeleteList))
+	}
 }
 
 func appendPackedModelScope(b []byte, x *model.Scope) []byte {
@@ -2972,6 +3004,8 @@ func appendPackedModelQuotas(b []byte, x *model.Quotas) []byte {
 	has1 |= pack.Bit(x.Snapshots != nil, 11)
 	has1 |= pack.Bit(x.SnapshotMiB != nil, 12)
 	has1 |= pack.Bit(x.Blocks != nil, 13)
+	has1 |= pack.Bit(x.Lists != nil, 14)
+	has1 |= pack.Bit(x.ListEntries != nil, 15)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.VMs))
@@ -3015,11 +3049,17 @@ func appendPackedModelQuotas(b []byte, x *model.Quotas) []byte {
 	if has1&(1<<13) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.Blocks)))
 	}
+	if has1&(1<<14) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.Lists)))
+	}
+	if has1&(1<<15) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.ListEntries)))
+	}
 	return b
 }
 
 func readPackedModelQuotas(r *pack.Reader, x *model.Quotas) {
-	has1 := r.Mask(14)
+	has1 := r.Mask(16)
 	if has1&(1<<0) != 0 {
 		x.VMs = int(r.Number())
 	}
@@ -3067,6 +3107,14 @@ func readPackedModelQuotas(r *pack.Reader, x *model.Quotas) {
 	if has1&(1<<13) != 0 {
 		x.Blocks = new(int)
 		(*x.Blocks) = int(r.Number())
+	}
+	if has1&(1<<14) != 0 {
+		x.Lists = new(int)
+		(*x.Lists) = int(r.Number())
+	}
+	if has1&(1<<15) != 0 {
+		x.ListEntries = new(int)
+		(*x.ListEntries) = int(r.Number())
 	}
 }
 
@@ -4624,6 +4672,65 @@ func readPackedChangeLimitVM(r *pack.Reader, x *change.LimitVM) {
 	}
 }
 
+func appendPackedChangePutList(b []byte, x *change.PutList) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.Name != "", 0)
+	has1 |= pack.Bit(len(x.Entries) > 0, 1)
+	has1 |= pack.Bit(x.Description != nil, 2)
+	has1 |= pack.Bit(bool(x.IfAbsent), 3)
+	has1 |= pack.Bit(x.Keeper != nil, 4)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendText(b, x.Name)
+	}
+	if has1&(1<<1) != 0 {
+		b = pack.AppendText(b, x.Entries)
+	}
+	if has1&(1<<2) != 0 {
+		b = pack.AppendText(b, (*x.Description))
+	}
+	if has1&(1<<4) != 0 {
+		b = pack.AppendText(b, (*x.Keeper))
+	}
+	return b
+}
+
+func readPackedChangePutList(r *pack.Reader, x *change.PutList) {
+	has1 := r.Mask(5)
+	if has1&(1<<0) != 0 {
+		x.Name = string(r.Text())
+	}
+	if has1&(1<<1) != 0 {
+		x.Entries = append(x.Entries, r.Bytes()...)
+	}
+	if has1&(1<<2) != 0 {
+		x.Description = new(string)
+		(*x.Description) = string(r.Text())
+	}
+	x.IfAbsent = has1&(1<<3) != 0
+	if has1&(1<<4) != 0 {
+		x.Keeper = new(string)
+		(*x.Keeper) = string(r.Text())
+	}
+}
+
+func appendPackedChangeDeleteList(b []byte, x *change.DeleteList) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.Name != "", 0)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendText(b, x.Name)
+	}
+	return b
+}
+
+func readPackedChangeDeleteList(r *pack.Reader, x *change.DeleteList) {
+	has1 := r.Mask(1)
+	if has1&(1<<0) != 0 {
+		x.Name = string(r.Text())
+	}
+}
+
 func appendPackedVmRepositoryStatus(b []byte, x *vm.RepositoryStatus) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Version != 0, 0)
@@ -5233,6 +5340,8 @@ var (
 		AddBlocks     *change.BlockList
 		RemoveBlocks  *change.BlockList
 		SetBlocks     *change.BlockList
+		PutList       *change.PutList
+		DeleteList    *change.DeleteList
 	}(change.Edit{})
 	_ = struct {
 		Name        string
@@ -5297,6 +5406,8 @@ var (
 		PatchSnapshots   *int
 		PatchSnapshotMiB *int
 		PatchBlocks      *int
+		PatchLists       *int
+		PatchListEntries *int
 		IfStill          *model.Quotas
 	}(SetQuotas{})
 	_ = struct {
@@ -5314,6 +5425,8 @@ var (
 		Snapshots       *int
 		SnapshotMiB     *int
 		Blocks          *int
+		Lists           *int
+		ListEntries     *int
 	}(model.Quotas{})
 	_ = struct {
 		Tenant  id.Tenant
@@ -5785,7 +5898,17 @@ var (
 		Limits change.LimitsPatch
 		Mark   *string
 	}(change.LimitVM{})
+	_ = struct {
+		Name        string
+		Entries     policy.Networks
+		Description *string
+		Keeper      *string
+		IfAbsent    bool
+	}(change.PutList{})
+	_ = struct {
+		Name string
+	}(change.DeleteList{})
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x1926ff7e
+const PackedLayout = 0xcdb96388

@@ -81,6 +81,7 @@ func (w *write) setQuotas(c *SetQuotas) *model.Error {
 		quotas.DiskMiB = cmp.Or(c.PatchDiskMiB, quotas.DiskMiB)
 		quotas.Snapshots, quotas.SnapshotMiB = cmp.Or(c.PatchSnapshots, t.Quotas.Snapshots), cmp.Or(c.PatchSnapshotMiB, t.Quotas.SnapshotMiB)
 		quotas.Blocks = cmp.Or(c.PatchBlocks, quotas.Blocks)
+		quotas.Lists, quotas.ListEntries = cmp.Or(c.PatchLists, t.Quotas.Lists), cmp.Or(c.PatchListEntries, t.Quotas.ListEntries)
 	}
 	if err := quotas.Check(); err != nil {
 		return err

@@ -91,6 +91,7 @@ func (w *write) removeTenant(t *store.TenantEntry) {
 		d.Groups.Remove(g, t.Group(g))
 	}
 	dropBlocks(d, t)
+	d.DropLists(target)
 	e := w.commit(d)
 	if len(*e.Of(target)) == 0 {
 		w.follow(target)
@@ -100,6 +101,7 @@ func (w *write) removeTenant(t *store.TenantEntry) {
 	}
 	last := w.record(target, "delete the tenant")
 	last.Blocks, last.Deleted, last.Released = e.Blocks, t.Name, t.FloatingAddrs()
+	last.Lists = model.ChangesOfLists(e.Lists)
 	w.recordDiffs(last, e.Groups, e.VMs)
 	if t.Quarantines != nil {
 		last.Cut = &[2][]model.Quarantine{t.Quarantines}

@@ -16,9 +16,11 @@ import (
 // that one change can delete two groups that refer to each other, or swap a
 // rule in a group that is full.
 
-type deletedGroup struct {
-	id   id.Group
-	name string
+// deletedPeer is a group or an address list.
+type deletedPeer struct {
+	id     id.Group
+	name   string
+	isList bool
 }
 
 func (ed *Editor) checkDeletedGroups() *model.Error {
@@ -47,7 +49,10 @@ func (ed *Editor) checkDeletedGroups() *model.Error {
 		if members := ed.Tenant.MemberCount(g.id) + gained[g.id]; members > 0 {
 			uses = append(uses, "has the members "+model.ListNames(ed.someMembers(g.id), members))
 		}
-		if len(uses) > 0 {
+		if len(uses) > 0 && g.isList && ed.draftedList(g.id) == nil {
+			return model.Refuse(model.CodeInUse, "name", "address list %s %s; remove those first, or in the same change", g.name, uses[0])
+		}
+		if len(uses) > 0 && !g.isList {
 			return model.Refuse(model.CodeInUse, "group", "group %s %s; remove those first, or in the same change", g.name, strings.Join(uses, ", and "))
 		}
 	}

@@ -22,7 +22,7 @@ func (ref *deleteGroupEdit) apply(ed *Editor) *model.Error {
 	if g.ID == ed.Tenant.DefaultGroup {
 		return model.Refuse(model.CodeConflict, "group", "the default group cannot be deleted; remove its rules instead")
 	}
-	ed.deleted = append(ed.deleted, deletedGroup{g.ID, g.Name})
+	ed.deleted = append(ed.deleted, deletedPeer{id: g.ID, name: g.Name})
 	ed.Groups.Remove(g.ID, g)
 	return ed.nameGroup(g, "")
 }

@@ -19,6 +19,7 @@ type Draft struct {
 	Issued  model.Counters
 	VMs     overlay[id.VM, model.VM]
 	Groups  overlay[id.Group, model.Group]
+	Lists   overlay[string, model.AddressList] // of one tenant, by name
 	// Claimed counts the addresses that new VMs have been given, and those of machines that were passed over, which go to the back.
 	Claimed int
 	Passed  []policy.Addr
@@ -105,7 +106,7 @@ func (o *overlay[ID, T]) Net(same func(a, b *T) bool) []model.Diff[T] {
 
 func (d *Draft) NewGroup(t id.Tenant, name string) *model.Group {
 	g := &model.Group{Tenant: t, Name: name, Created: d.at}
-	g.ID = Issue(d.base, &d.Issued.Groups, 32, func(g id.Group) bool { return d.base.OwnerOfGroup(g) != 0 })
+	g.ID = d.newPeerID()
 	d.Groups.add(g.ID, model.Diff[model.Group]{After: g})
 	return g
 }
@@ -127,6 +128,7 @@ func (d *Draft) Move(v *model.VM, to id.Host, pinned bool) {
 type Effect struct {
 	Groups []model.Diff[model.Group]
 	VMs    []model.Diff[model.VM]
+	Lists  []model.Diff[model.AddressList]
 	Blocks []model.BlockChange
 	Owing  []model.BlockChange // those that alter only what a block owes, and so show nowhere
 	Ops    []tenantOps
@@ -149,6 +151,7 @@ func (e *Effect) Of(t id.Tenant) *[]policy.Op {
 func (d *Draft) Effect() *Effect {
 	e := &d.outcome
 	e.Groups, e.VMs = d.Groups.Net(sameGroup), d.VMs.Net(sameVM)
+	d.settleLists(e)
 	for _, diff := range e.Groups {
 		g := diff.Either()
 		ops := e.Of(g.Tenant)

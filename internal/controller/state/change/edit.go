@@ -22,7 +22,7 @@ type Change struct {
 // Edit is one step of a change. Exactly one of the fields from CreateGroup on is set.
 type Edit struct {
 	// IfVersion, unless zero, must equal the Version that the edited group (for
-	// group and rule edits) or VM (for VM and member edits) had before the change.
+	// group and rule edits), address list or VM (for VM and member edits) had before the change.
 	IfVersion id.Version `cbor:"1,keyasint,omitempty"`
 	// IfTaken, if set, must be when the edited floating address was taken.
 	IfTaken *model.Date `cbor:"255,keyasint,omitzero"`
@@ -71,6 +71,9 @@ type Edit struct {
 	AddBlocks    *BlockList `cbor:"465,keyasint,omitzero"`
 	RemoveBlocks *BlockList `cbor:"466,keyasint,omitzero"`
 	SetBlocks    *BlockList `cbor:"467,keyasint,omitzero"`
+
+	PutList    *PutList    `cbor:"1280,keyasint,omitzero"`
+	DeleteList *DeleteList `cbor:"1281,keyasint,omitzero"`
 }
 
 // editKind is what each kind of edit provides, in a file of its own.
@@ -111,6 +114,8 @@ func (e *Edit) kind() (editKind, *model.Error) {
 	k.offer(e.AddBlocks != nil, addBlocksEdit{e.AddBlocks})
 	k.offer(e.RemoveBlocks != nil, removeBlocksEdit{e.RemoveBlocks})
 	k.offer(e.SetBlocks != nil, setBlocksEdit{e.SetBlocks})
+	k.offer(e.PutList != nil, e.PutList)
+	k.offer(e.DeleteList != nil, e.DeleteList)
 	k.offer(e.Cut != nil, e.Cut)
 	k.offer(e.Lift != nil, e.Lift)
 	k.offer(e.SuspendTenant != nil, e.SuspendTenant)

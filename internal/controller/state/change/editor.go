@@ -22,7 +22,7 @@ type Editor struct {
 	// The names that the change has taken, and with a zero id those that it has given up.
 	groupNames         map[string]id.Group
 	vmNames            map[string]id.VM
-	deleted            []deletedGroup
+	deleted            []deletedPeer
 	rulesRead          int
 	rulesMerged        int             // see editSets
 	whole              bool            // see Change.WholePolicy

@@ -127,9 +127,14 @@ func (s *scale) editsMember(group model.GroupRef) {
 	}
 	s.scoped = true
 	s.Hosts++
+	s.concernsReferrers(s.tenant.GroupID(group))
+}
+
+// concernsReferrers counts the hosts of the groups whose rules name a peer.
+func (s *scale) concernsReferrers(peer id.Group) {
 	const mostReferrers = 32 // past which to count them would cost more than the edit
 	referrers := 0
-	for referrer := range s.tenant.Referrers(s.tenant.GroupID(group)) {
+	for referrer := range s.tenant.Referrers(peer) {
 		if referrers++; referrers > mostReferrers {
 			s.Hosts = s.Reach
 			return

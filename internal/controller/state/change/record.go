@@ -17,11 +17,13 @@ type recorder struct {
 	tenant  *store.TenantEntry
 	version id.Version
 	deleted map[id.Group]string
+	lists   []model.ListChange
 }
 
 // RecordDiffs adds to a record what the command of a version has done to groups and VMs. The state is that after it.
+// The record has its changes of address lists already.
 func RecordDiffs(s *store.View, version id.Version, r *model.Record, groups []model.Diff[model.Group], vms []model.Diff[model.VM]) {
-	rec := recorder{View: s, tenant: s.TenantOrNone(r.Tenant), version: version}
+	rec := recorder{View: s, tenant: s.TenantOrNone(r.Tenant), version: version, lists: r.Lists}
 	for _, d := range groups {
 		if d.After == nil {
 			if rec.deleted == nil {
@@ -44,6 +46,12 @@ func (r recorder) name(g id.Group) string {
 	}
 	if found := r.tenant.PackedGroup(g); found != nil {
 		return found.Name()
+	}
+	if l := r.FindList(g); l != nil {
+		return l.PeerName()
+	}
+	if i := slices.IndexFunc(r.lists, func(c model.ListChange) bool { return c.ID == g }); i >= 0 {
+		return policy.ListMark + r.lists[i].Name
 	}
 	return r.deleted[g]
 }

@@ -66,7 +66,13 @@ func describeTraffic(r policy.Rule) string {
 
 func (ed *Editor) rule(spec model.RuleSpec) (policy.Rule, *model.Error) {
 	r := spec.Rule
-	if r.Peer != 0 || spec.PeerName != "" {
+	if name, isList := model.ListNamed(spec.PeerName); isList {
+		l, err := ed.existingList("peer_list", name)
+		if err != nil {
+			return r, err
+		}
+		r.Peer = l.ID
+	} else if r.Peer != 0 || spec.PeerName != "" {
 		peer, err := ed.groupID("peer", model.GroupRef{ID: r.Peer, Name: spec.PeerName})
 		if err != nil {
 			return r, err
@@ -82,6 +88,9 @@ func (ed *Editor) describe(r policy.Rule) string {
 	}
 	if peer := cmp.Or(ed.group(r.Peer), ed.Tenant.Group(r.Peer)); peer != nil {
 		return describeRule(r, peer.Name)
+	}
+	if l := cmp.Or(ed.draftedList(r.Peer), ed.base.FindList(r.Peer)); l != nil {
+		return describeRule(r, l.PeerName())
 	}
 	return describeRule(r, r.Peer.String())
 }

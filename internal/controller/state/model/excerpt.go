@@ -13,6 +13,8 @@ type Excerpt struct {
 	VMs      []*VM
 	Floating []policy.Addr
 	Blocks   []*Block
+	// Lists have only the entries that hold one of the flow's addresses.
+	Lists []*AddressList
 	// Ends has the rules of each group that were to expire.
 	Ends map[id.Group][]RuleEnd
 }

@@ -82,6 +82,9 @@ func (q Quotas) String() string {
 	if q.BlockLimit() != MaxBlocks {
 		newer += fmt.Sprintf("%d blocks, ", q.BlockLimit())
 	}
+	if q.ListLimit() != defaultLists || q.EntryLimit() != MaxListEntries {
+		newer += fmt.Sprintf("%d address lists of %d entries in all, ", q.ListLimit(), q.EntryLimit())
+	}
 	return newer + fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group, %d floating addresses and %d MiB of text",
 		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit())
 }
@@ -91,12 +94,16 @@ func DefaultSize() Size { return Size{CPUs: 1, MemoryMiB: 512} }
 
 func (q Quotas) Check() *Error {
 	switch {
-	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit(), q.DiskLimit(), q.SnapshotLimit(), q.SnapshotMiBLimit(), q.BlockLimit()) < 0:
+	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit(), q.DiskLimit(), q.SnapshotLimit(), q.SnapshotMiBLimit(), q.BlockLimit(), q.ListLimit(), q.EntryLimit()) < 0:
 		return Refuse(CodeInvalid, "quotas", "a quota cannot be negative")
 	case q.RulesPerGroup > MaxRulesPerGroup:
 		return Refuse(CodeInvalid, "quotas.rules_per_group", "a group can have at most %d rules each way", MaxRulesPerGroup)
 	case q.BlockLimit() > MaxBlocks:
 		return Refuse(CodeInvalid, "quotas.blocks", "a tenant can have at most %d blocks", MaxBlocks)
+	case q.ListLimit() > MaxLists:
+		return Refuse(CodeInvalid, "quotas.address_lists", "a tenant can have at most %d address lists", MaxLists)
+	case q.EntryLimit() > MaxListEntries:
+		return Refuse(CodeInvalid, "quotas.list_entries", "a tenant's address lists can have at most %d entries together", MaxListEntries)
 	case q.GroupsPerVM > MaxGroupsPerVM:
 		return Refuse(CodeInvalid, "quotas.groups_per_vm", "a VM can be in at most %d groups", MaxGroupsPerVM)
 	}

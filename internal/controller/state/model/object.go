@@ -50,6 +50,8 @@ type Quotas struct {
 	Snapshots   *int `cbor:"420,keyasint,omitzero"`
 	SnapshotMiB *int `cbor:"421,keyasint,omitzero"`
 	Blocks      *int `cbor:"460,keyasint,omitzero"`
+	Lists       *int `cbor:"1280,keyasint,omitzero"`
+	ListEntries *int `cbor:"1281,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.

@@ -1114,6 +1114,7 @@ func appendPackedMade(b []byte, x *Made) []byte {
 	has1 |= pack.Bit(len(x.Blocks) > 0, 13)
 	has1 |= pack.Bit(len(x.Independent) > 0, 14)
 	has1 |= pack.Bit(len(x.Suspended) > 0, 15)
+	has1 |= pack.Bit(len(x.Lists) > 0, 16)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Tenant))
@@ -1214,11 +1215,20 @@ func appendPackedMade(b []byte, x *Made) []byte {
 			b = appendPackedRevoked(b, &x.Suspended[i12])
 		}
 	}
+	if has1&(1<<16) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.Lists)))
+		for i13 := range x.Lists {
+			b = append(b, make([]byte, 16)...)
+			item, raw := &x.Lists[i13], (*[16]byte)(b[len(b)-16:])
+			binary.LittleEndian.PutUint64(raw[0:], uint64((*item).Added))
+			binary.LittleEndian.PutUint64(raw[8:], uint64((*item).Removed))
+		}
+	}
 	return b
 }
 
 func readPackedMade(r *pack.Reader, x *Made) {
-	has1 := r.Mask(16)
+	has1 := r.Mask(17)
 	if has1&(1<<0) != 0 {
 		x.Tenant = id.Tenant(r.Number())
 	}
@@ -1316,6 +1326,15 @@ func readPackedMade(r *pack.Reader, x *Made) {
 		x.Suspended = make([]Revoked, r.Count(1))
 		for i20 := range x.Suspended {
 			readPackedRevoked(r, &x.Suspended[i20])
+		}
+	}
+	if has1&(1<<16) != 0 {
+		x.Lists = make([]ListCounts, r.Count(16))
+		all22 := r.Take(16 * len(x.Lists))
+		for i21 := range x.Lists {
+			item, raw := &x.Lists[i21], (*[16]byte)(all22[16*i21:])
+			(*item).Added = int(binary.LittleEndian.Uint64(raw[0:]))
+			(*item).Removed = int(binary.LittleEndian.Uint64(raw[8:]))
 		}
 	}
 }
@@ -1650,6 +1669,7 @@ var (
 		Suspended   []Revoked
 		Snapshot    id.Snapshot
 		Blocks      []BlockCounts
+		Lists       []ListCounts
 		Taken       Time
 	}(Made{})
 	_ = struct {
@@ -1741,10 +1761,15 @@ var (
 		Outlasting int
 	}(BlockCounts{})
 	_ = struct {
+		_       struct{}
+		Added   int
+		Removed int
+	}(ListCounts{})
+	_ = struct {
 		Slots   []RuleSetID
 		Holders []Holders
 	}(RuleSets{})
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x8454cdfc
+const PackedLayout = 0xc0061e5b

@@ -26,6 +26,7 @@ type Record struct {
 	Cut      *[2][]Quarantine `cbor:"12,keyasint,omitempty"` // the tenant's quarantines, before and after
 	Objects  []ObjectChange   `cbor:"33,keyasint,omitempty"`
 	Blocks   []BlockChange    `cbor:"465,keyasint,omitempty"`
+	Lists    []ListChange     `cbor:"1280,keyasint,omitempty"`
 	// Forsaken are resting floating addresses that will no longer return to their VMs.
 	Forsaken []policy.Addr `cbor:"582,keyasint,omitempty"`
 	// Concerns has the VMs that only What speaks of, such as that of a snapshot.

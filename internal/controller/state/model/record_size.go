@@ -8,6 +8,9 @@ func (r *Record) Details() int {
 	for i := range r.Groups {
 		n += r.Groups[i].shown() + r.Groups[i].unshown()/8
 	}
+	for i := range r.Lists {
+		n += r.Lists[i].Len()
+	}
 	for i := range r.VMs {
 		n += len(r.VMs[i].Joined) + len(r.VMs[i].Left) + len(r.VMs[i].Values)/4
 	}

@@ -23,7 +23,7 @@ type VMRef struct {
 // RuleSpec is a rule whose peer group may still be a name.
 type RuleSpec struct {
 	Rule policy.Rule `cbor:"1,keyasint"`
-	// PeerName, if set, is looked up and becomes the rule's peer group.
+	// PeerName, if set, is looked up and becomes the rule's peer: a group, or after policy.ListMark an address list.
 	PeerName string `cbor:"2,keyasint,omitempty"`
 	// Description, if nil, lets AddRule keep the one that the rule has.
 	Description *string `cbor:"3,keyasint,omitzero"`
@@ -48,5 +48,6 @@ func (r *RuleSpec) Check() *Error {
 	if r == nil {
 		return nil
 	}
-	return cmp.Or(GroupRef{Name: r.PeerName}.Check("peer"), CheckText("description", r.Description))
+	name, _ := ListNamed(r.PeerName)
+	return cmp.Or(GroupRef{Name: name}.Check("peer"), CheckText("description", r.Description))
 }

@@ -54,8 +54,9 @@ type Made struct {
 	Independent []Revoked `cbor:"730,keyasint,omitempty"`
 	Suspended   []Revoked `cbor:"731,keyasint,omitempty"`
 
-	Snapshot id.Snapshot   `cbor:"420,keyasint,omitempty"` // that it created or deleted
-	Blocks   []BlockCounts `cbor:"465,keyasint,omitempty"` // one for each edit of blocks
+	Snapshot id.Snapshot   `cbor:"420,keyasint,omitempty"`  // that it created or deleted
+	Blocks   []BlockCounts `cbor:"465,keyasint,omitempty"`  // one for each edit of blocks
+	Lists    []ListCounts  `cbor:"1280,keyasint,omitempty"` // one for each PutList
 	// Taken tells this holding of Floating from a later one.
 	Taken Time `cbor:"160,keyasint,omitempty"`
 }

@@ -23,6 +23,9 @@ func (s *View) With(e *model.Excerpt) *View {
 		past.putGroup(t, g)
 		past.own(&past.groupOwners, &past.groupCount, newKey().group(g.ID), t.ID, false, true)
 	}
+	for _, l := range e.Lists {
+		past.StoreList(model.Diff[model.AddressList]{After: l})
+	}
 	for _, b := range e.Blocks {
 		past.StoreBlock(model.BlockChange{After: b})
 	}

@@ -98,7 +98,13 @@ func (s *View) Referrers(owner id.Tenant, peer id.Group) (groups []id.Group) {
 }
 
 func (s *View) ResolveRule(t id.Tenant, spec model.RuleSpec) (policy.Rule, bool) {
-	if spec.PeerName != "" {
+	if name, isList := model.ListNamed(spec.PeerName); isList {
+		l := s.List(t, name)
+		if l == nil {
+			return policy.Rule{}, false
+		}
+		spec.Rule.Peer = l.ID
+	} else if spec.PeerName != "" {
 		peer := s.TenantOrNone(t).GroupID(model.GroupRef{ID: spec.Rule.Peer, Name: spec.PeerName})
 		if peer == 0 {
 			return policy.Rule{}, false

@@ -40,6 +40,8 @@ type kind[T any] struct {
 	name string
 	// all lists the records in an order that depends on nothing else. They are saved as CBOR.
 	all func(*View) []*T
+	// size, for a kind whose records may be long, tells about how many bytes one has.
+	size func(*T) int
 	// A kind that tenants' pages hold has these instead. Its records are saved as they are packed there.
 	inPages byte
 	unpack  func(*T, *pack.Reader)
@@ -72,12 +74,24 @@ func (k *kind[T]) Parts(s *View) iter.Seq[[]byte] {
 		return s.partsOfPages(k.inPages)
 	}
 	return func(yield func([]byte) bool) {
-		for some := range slices.Chunk(k.all(s), recordsPerPart) {
-			if !yield(model.Marshal(some)) {
+		for rest := k.all(s); len(rest) > 0; {
+			n := k.partLength(rest)
+			if !yield(model.Marshal(rest[:n])) {
 				return
 			}
+			rest = rest[n:]
 		}
 	}
+}
+
+// partLength is how many of some records go into the next part.
+func (k *kind[T]) partLength(records []*T) (n int) {
+	for bytes := 0; n < min(len(records), recordsPerPart) && bytes < BytesPerPart; n++ {
+		if k.size != nil {
+			bytes += k.size(records[n])
+		}
+	}
+	return n
 }
 
 func (s *View) partsOfPages(kind byte) iter.Seq[[]byte] {

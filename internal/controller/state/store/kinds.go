@@ -70,6 +70,10 @@ var Kinds = []Kind{
 		check: func(s *View, b *model.Block) error { return s.checkTenant(b.Flows.CIDR, b.Tenant) },
 		put:   func(s *Txn, b *model.Block) { s.StoreBlock(model.BlockChange{After: b}) },
 	},
+	&kind[model.AddressList]{
+		key: 1280, name: "address lists", all: (*View).AllLists, size: func(l *model.AddressList) int { return len(l.Entries) }, check: (*View).checkList,
+		put: func(s *Txn, l *model.AddressList) { s.StoreList(model.Diff[model.AddressList]{After: l}) },
+	},
 	&kind[model.Group]{
 		key: 12, name: "groups", inPages: keyGroup, unpack: (*model.Group).Unpack, check: (*View).checkGroup,
 		put: func(s *Txn, g *model.Group) { s.StoreGroup(model.Diff[model.Group]{After: g}) },

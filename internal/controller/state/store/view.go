@@ -62,6 +62,7 @@ type tenancy struct {
 	awaited    cow.Map[id.Tenant, []model.Awaited] // in order; only appended to, or replaced
 	operations operations
 	snapshots  diskSnapshots
+	lists      addressLists
 
 	// The rest is indexes.
 	tenantNames cow.Sorted[string, id.Tenant]
