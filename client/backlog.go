@@ -109,11 +109,11 @@ func (e Edit) revokes() bool {
 
 // replacesList counts the deletion of a set, which revokes nothing if other sets hold its rules.
 func (e Edit) replacesList() bool {
-	return e.PutRuleSet != nil || e.DeleteRuleSet != nil || e.SetBlocks != nil ||
+	return e.PutRuleSet != nil || e.DeleteRuleSet != nil || e.SetBlocks != nil || e.PutAddressList != nil ||
 		e.UpdateGroup != nil && e.UpdateGroup.Rules != nil || e.UpdateVM != nil && e.UpdateVM.Groups != nil
 }
 
 func (e Edit) onlyRevokes() bool {
 	return e.RemoveRule != nil || e.RemoveMember != nil || e.Quarantine != nil || e.AddBlocks != nil || e.SuspendTenant != nil ||
-		e.DeleteGroup != "" || e.DeleteVM != "" || e.StopVM != "" || e.DetachAddress != "" || e.ReleaseAddress != ""
+		e.DeleteGroup != "" || e.DeleteAddressList != nil || e.DeleteVM != "" || e.StopVM != "" || e.DetachAddress != "" || e.ReleaseAddress != ""
 }

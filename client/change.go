@@ -55,6 +55,8 @@ type EditResult struct {
 	Taken time.Time `json:"taken,omitzero" doc:"Of a floating address: when this change took it."`
 
 	Blocks BlockCounts `json:"blocks,omitzero"`
+	// Entries is for put_address_list.
+	Entries *EntryCounts `json:"entries,omitempty"`
 }
 
 // Progress counts the hosts that apply a change.

@@ -11,7 +11,7 @@ type ChangeRequest struct {
 }
 
 // Edit is one step of a change. Exactly one field is set, beside the conditions and Force. It may refer, by
-// name, to a group or VM that an earlier edit of the same change creates.
+// name, to a group, VM or address list that an earlier edit of the same change creates.
 type Edit struct {
 	CreateGroup  *GroupSpec   `json:"create_group,omitempty"`
 	UpdateGroup  *UpdateGroup `json:"update_group,omitempty"`
@@ -49,6 +49,9 @@ type Edit struct {
 	RemoveBlocks *RemoveBlocks `json:"remove_blocks,omitempty"`
 	SetBlocks    *BlockList    `json:"set_blocks,omitempty"`
 
+	PutAddressList    *PutAddressList    `json:"put_address_list,omitempty"`
+	DeleteAddressList *DeleteAddressList `json:"delete_address_list,omitempty"`
+
 	Force        bool            `json:"force,omitempty" doc:"With stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
 	IfQuarantine *SeenQuarantine `json:"if_quarantine,omitempty" doc:"With lift_quarantine or resume_tenant: the change is refused unless its target still has this quarantine or suspension."`
 	IfTaken      *time.Time      `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
@@ -69,6 +72,10 @@ func spelledOut(edits []Edit) []Edit {
 		if put := edits[i].SetBlocks; put != nil {
 			put = new(*put)
 			edits[i].SetBlocks, put.Blocks = put, *orEmpty(&put.Blocks)
+		}
+		if put := edits[i].PutAddressList; put != nil {
+			put = new(*put)
+			edits[i].PutAddressList, put.Entries = put, *orEmpty(&put.Entries)
 		}
 		if u := edits[i].UpdateVM; u != nil {
 			u = new(*u)

@@ -58,7 +58,7 @@ func textOrNumber(b []byte, text *string) error {
 	return json.Unmarshal(b, text)
 }
 
-// Rule allows flows between a group's members and a peer: either CIDR or PeerGroup.
+// Rule allows flows between a group's members and a peer: one of CIDR, PeerGroup and PeerList.
 type Rule struct {
 	ID        RuleID    `json:"id,omitempty" doc:"Ignored in requests, so a rule that was read can be sent back."`
 	Direction Direction `json:"direction" enum:"ingress,egress"`
@@ -69,6 +69,7 @@ type Rule struct {
 	CIDR      string    `json:"cidr,omitempty" example:"192.0.2.0/24"`
 	PeerGroup GroupID   `json:"peer_group,omitempty" doc:"A group of the same tenant."`
 	PeerName  string    `json:"peer_name,omitempty" doc:"The peer group's present name. Ignored in requests."`
+	PeerList  string    `json:"peer_list,omitempty" doc:"The name of an address list of the same tenant."`
 
 	Description *string `json:"description,omitempty" doc:"No part of the rule's identity. Adding a rule that exists sets this, unless it is absent."`
 	// Term is no part of its identity either. Adding a rule that exists sets it, so one that is added with none no longer expires.
@@ -145,7 +146,7 @@ func (t *TenantClient) RemoveMember(ctx context.Context, group GroupID, vm VMID,
 	return t.Change(ctx, []Edit{{RemoveMember: &Member{Group: group, VM: vm}}}, opts...)
 }
 
-// Policy is all of a tenant's groups and rules, as a file that Apply takes.
+// Policy is all of a tenant's groups, rules and address lists, as a file that Apply takes.
 type Policy struct {
 	File string `json:"file" doc:"YAML."`
 	ETag string `json:"etag" doc:"For If-Match."`
@@ -159,15 +160,16 @@ type ApplyRequest struct {
 
 // Plan is what applying a file would do.
 type Plan struct {
-	ETag     string   `json:"etag" doc:"Apply with this in If-Match to be sure of getting this plan."`
-	Creates  []string `json:"creates" doc:"Names of groups."`
-	Deletes  []string `json:"deletes" doc:"Names of groups."`
-	Opens    []Access `json:"opens"`
-	Closes   []Access `json:"closes"`
-	Blocks   []string `json:"blocks,omitempty" doc:"Blocks that would be added, or given another end."`
-	Unblocks []string `json:"unblocks,omitempty" doc:"Blocks that the tenant's own set would lose, or that would end sooner."`
-	Replaces []string `json:"replaces,omitempty" doc:"Rules and blocks that would be given another end or description, each as it now is."`
-	Edits    int      `json:"edits" doc:"Zero if the tenant already matches the file."`
+	ETag         string   `json:"etag" doc:"Apply with this in If-Match to be sure of getting this plan."`
+	Creates      []string `json:"creates" doc:"Names of groups."`
+	Deletes      []string `json:"deletes" doc:"Names of groups."`
+	Opens        []Access `json:"opens"`
+	Closes       []Access `json:"closes"`
+	Blocks       []string `json:"blocks,omitempty" doc:"Blocks that would be added, or given another end."`
+	Unblocks     []string `json:"unblocks,omitempty" doc:"Blocks that the tenant's own set would lose, or that would end sooner."`
+	Replaces     []string `json:"replaces,omitempty" doc:"Rules and blocks that would be given another end or description, each as it now is."`
+	AddressLists []string `json:"address_lists,omitempty" doc:"What would become of each list that differs. Opens and closes have the rules that name it."`
+	Edits        int      `json:"edits" doc:"Zero if the tenant already matches the file."`
 }
 
 // Access is traffic that a group's rules would begin or cease to allow.
@@ -176,6 +178,9 @@ type Access struct {
 	Members int       `json:"members"`
 	Rule    string    `json:"rule" example:"ingress tcp/443 from 0.0.0.0/0"`
 	From    time.Time `json:"from,omitzero" doc:"If only the rule's end changes, the time from which that makes a difference."`
+
+	Addresses     []string `json:"addresses,omitempty" doc:"If the rule's address list changes, the first of the networks that make the difference."`
+	MoreAddresses int      `json:"more_addresses,omitempty" doc:"How many more of those there are."`
 }
 
 // policyTime is how long a whole policy may take to send and to work on. With less, a slow link or

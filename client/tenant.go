@@ -34,6 +34,8 @@ type Quota struct {
 	GroupsPerVM     *int `json:"groups_per_vm,omitempty"`
 	MembersPerGroup *int `json:"members_per_group,omitempty"`
 	Blocks          *int `json:"blocks,omitempty" doc:"The operator's do not count."`
+	AddressLists    *int `json:"address_lists,omitempty"`
+	ListEntries     *int `json:"list_entries,omitempty" doc:"In all its address lists together."`
 	Floating        *int `json:"floating_addresses,omitempty"`
 	TextMiB         *int `json:"text_mib,omitempty" doc:"The labels, SSH keys and user data of all its VMs."`
 }
@@ -52,6 +54,9 @@ type Usage struct {
 
 	Snapshots   int `json:"snapshots"`
 	SnapshotMiB int `json:"snapshot_mib"`
+
+	AddressLists int `json:"address_lists"`
+	ListEntries  int `json:"list_entries"`
 }
 
 // TenantSpec describes a new tenant.

@@ -18,10 +18,8 @@ func applyCommand() *cobra.Command {
 	var path, ifMatch string
 	var dryRun bool
 	cmd := writeCommand("apply", "Make the groups and rules match a YAML or JSON file, as one change", func(s *Session, _ []string) error {
-		for _, name := range []string{"no-wait", "timeout", "idempotency-key"} {
-			if dryRun && s.Flags().Changed(name) {
-				return fmt.Errorf("a dry run makes no change, so it has no use for --%s", name)
-			}
+		if err := s.checkDryRunFlags(dryRun); err != nil {
+			return err
 		}
 		if !dryRun && s.Flags().Changed("exit-code") {
 			return errors.New("--exit-code goes with --dry-run")
@@ -45,7 +43,7 @@ func applyCommand() *cobra.Command {
 		}
 		return err
 	})
-	cmd.Long = cmd.Short + ".\n\nGroups that the file leaves out are deleted, except the default group, which is left alone.\nA list of blocks replaces those of the tenant's own set, and a file with none leaves them alone.\n`palisade export` writes such a file."
+	cmd.Long = cmd.Short + ".\n\nGroups that the file leaves out are deleted, except the default group, which is left alone.\nA list of blocks replaces those of the tenant's own set, and a file with none leaves them alone.\nA file that has address_lists has all the tenant's, and one without that key leaves them alone.\n`palisade export` writes such a file."
 	cmd.Flags().StringVarP(&path, "file", "f", "", "the file, or - for standard input")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what access would open and close, and change nothing")
 	cmd.Flags().StringVar(&ifMatch, "if-match", "", "refuse if anything has changed since export or --dry-run printed this `etag`")
@@ -53,6 +51,15 @@ func applyCommand() *cobra.Command {
 	_ = cmd.MarkFlagRequired("file") // it is defined above
 	exitCodeFlag(cmd, "with --dry-run, if the tenant does not match the file")
 	return cmd
+}
+
+func (s *Session) checkDryRunFlags(dryRun bool) error {
+	for _, name := range []string{"no-wait", "timeout", "idempotency-key"} {
+		if dryRun && s.Flags().Changed(name) {
+			return fmt.Errorf("a dry run makes no change, so it has no use for --%s", name)
+		}
+	}
+	return nil
 }
 
 func bareETag(etag string) string { return strings.Trim(etag, `" `) }
@@ -71,6 +78,9 @@ func (s *Session) plan(file, ifMatch string) error {
 		}
 		for _, name := range plan.Deletes {
 			t.Row("delete", name)
+		}
+		for _, line := range plan.AddressLists {
+			t.Line("%s", line)
 		}
 		for _, a := range plan.Closes {
 			drawAccess(t, "close", a)
@@ -102,6 +112,12 @@ func drawAccess(t Table, verb string, a client.Access) {
 	scope := fmt.Sprintf("VMs: %d", a.Members)
 	if !a.From.IsZero() {
 		scope += ", from " + a.From.Format(time.RFC3339)
+	}
+	if a.Addresses != nil {
+		scope += ", for " + strings.Join(a.Addresses, ", ")
+	}
+	if a.MoreAddresses > 0 {
+		scope += fmt.Sprintf(" and %d more", a.MoreAddresses)
 	}
 	t.Row(verb, a.Group, a.Rule, scope)
 }

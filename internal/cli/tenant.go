@@ -77,6 +77,8 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 		{"groups", "groups", &q.Groups, u.Groups},
 		{"rules", "rules", &q.Rules, u.Rules},
 		{"blocks", "blocks of its own", &q.Blocks, u.Blocks},
+		{"address-lists", "address lists", &q.AddressLists, u.AddressLists},
+		{"list-entries", "entries in all its address lists", &q.ListEntries, u.ListEntries},
 		{"floating", "floating addresses", &q.Floating, u.Floating},
 		{"text-mib", "MiB of VMs' labels, SSH keys and user data", &q.TextMiB, u.TextMiB},
 		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},

@@ -108,6 +108,8 @@ func (s *Session) follow(ctx context.Context, opts []client.WriteOption, do func
 				t.Row(r.Rule)
 			case r.Blocks != client.BlockCounts{}:
 				t.Line("blocks added: %d, removed: %d", r.Blocks.Added, r.Blocks.Removed)
+			case r.Entries != nil:
+				t.Line("entries added: %d, removed: %d", r.Entries.Added, r.Entries.Removed)
 			}
 		}
 		for _, d := range change.DisksLeft {

@@ -437,6 +437,10 @@ func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 			}
 		}
 	})
+	t.Run("address lists", func(t *testing.T) {
+		t.Parallel()
+		previewListChanges(t, &kindsMade)
+	})
 	for seed, theme := range themes {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -37,6 +37,7 @@ const (
 	completionKey
 	tokenNameKey
 	blocksKey
+	listKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -125,6 +126,9 @@ func eachKey(r *state.Record, add func(Key)) {
 	}
 	for _, c := range r.Blocks {
 		add(blocksOn(t, c.Key().Flows.CIDR.Shelf()))
+	}
+	for i := range r.Lists {
+		add(entriesOf(t, r.Lists[i].ID))
 	}
 	for _, v := range r.Concerns {
 		add(VM(t, v))

@@ -11,7 +11,7 @@ import (
 
 // One change can rewrite every rule of a tenant, and a question about the past needs only a few groups of each change.
 // So the frame of a large record holds frames of its own, its parts. The first, the heading, is the record without its
-// groups, VMs and blocks. Each of the others has some of those. The index leads to a part as it does to a whole record.
+// groups, VMs, blocks and address lists. Each of the others has some of those. The index leads to a part as it does to a whole record.
 //
 // These two bytes start the body of such frames. Neither can start a record in CBOR.
 const (
@@ -27,6 +27,9 @@ func isLarge(r *state.Record) bool {
 	for i := range r.Groups {
 		n += r.Groups[i].Len()
 	}
+	for i := range r.Lists {
+		n += r.Lists[i].Len()
+	}
 	return n > partDetails
 }
 
@@ -39,7 +42,7 @@ func appendParts(to *bytes.Buffer, r *state.Record) {
 		})
 	}
 	heading := *r
-	heading.Groups, heading.VMs, heading.Blocks = nil, nil, nil
+	heading.Groups, heading.VMs, heading.Blocks, heading.Lists = nil, nil, nil, nil
 	add(heading)
 	for groups := r.Groups; len(groups) > 0; {
 		n, details := 1, groups[0].Len()
@@ -54,6 +57,9 @@ func appendParts(to *bytes.Buffer, r *state.Record) {
 	}
 	for blocks := range slices.Chunk(r.Blocks, partDetails) {
 		add(state.Record{Blocks: blocks})
+	}
+	for list := range slices.Chunk(r.Lists, 1) {
+		add(state.Record{Lists: list})
 	}
 }
 
@@ -81,7 +87,7 @@ func partsIn(body []byte) iter.Seq2[int64, *state.Record] {
 }
 
 func isHeading(part *state.Record) bool {
-	return part.Groups == nil && part.VMs == nil && part.Blocks == nil
+	return part.Groups == nil && part.VMs == nil && part.Blocks == nil && part.Lists == nil
 }
 
 // join returns two parts of one record as one. The first may be nil.
@@ -93,6 +99,6 @@ func join(r, part *state.Record) *state.Record {
 		r, part = part, r
 	}
 	r.Groups, r.VMs = append(r.Groups, part.Groups...), append(r.VMs, part.VMs...)
-	r.Blocks = append(r.Blocks, part.Blocks...)
+	r.Blocks, r.Lists = append(r.Blocks, part.Blocks...), append(r.Lists, part.Lists...)
 	return r
 }

@@ -259,7 +259,7 @@ func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string,
 		now := cmp.Or(st.Group(t, state.GroupRef{ID: g}), &state.Group{})
 		name, present = now.Name, now
 		for _, r := range now.Rules {
-			later = append(later, state.NamedRule{Rule: r, PeerName: st.GroupName(t, r.Peer)})
+			later = append(later, state.NamedRule{Rule: r, PeerName: st.PeerName(t, r.Peer)})
 		}
 	}, func(r *state.Record) bool {
 		c := &r.Groups[slices.IndexFunc(r.Groups, func(c state.GroupChange) bool { return c.ID == g })]

@@ -32,6 +32,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"add_rule", e.AddRule != nil}, {"remove_rule", e.RemoveRule != nil},
 		{"put_rule_set", e.PutRuleSet != nil}, {"delete_rule_set", e.DeleteRuleSet != nil},
 		{"add_blocks", e.AddBlocks != nil}, {"remove_blocks", e.RemoveBlocks != nil}, {"set_blocks", e.SetBlocks != nil},
+		{"put_address_list", e.PutAddressList != nil}, {"delete_address_list", e.DeleteAddressList != nil},
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
@@ -101,6 +102,10 @@ func (c *Compiler) Compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.RemoveBlocks.IfPresent, out.RemoveBlocks.SpareVMs = e.RemoveBlocks.IfPresent, false
 	case e.SetBlocks != nil:
 		out.SetBlocks, err = Blocks(e.SetBlocks, true)
+	case e.PutAddressList != nil:
+		err = compilePutList(e.PutAddressList, &out)
+	case e.DeleteAddressList != nil:
+		err = compileDeleteList(e.DeleteAddressList, &out)
 	case e.AddMember != nil:
 		out.AddMember = &state.Member{Group: view.GroupRef(e.AddMember.Group), VM: view.VMRef(e.AddMember.VM)}
 	case e.RemoveMember != nil:

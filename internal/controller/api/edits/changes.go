@@ -21,7 +21,7 @@ type Editing struct {
 	frame.InTenant
 	frame.Keyed
 	frame.Waiting
-	IfMatch string `header:"If-Match" doc:"The etag of the group or VM in the path, or else of the tenant's policy. The change is refused if that has changed since."`
+	IfMatch string `header:"If-Match" doc:"The etag of the group, VM or address list in the path, or else of the tenant's policy. The change is refused if that has changed since."`
 }
 
 // Condition is the version that a route's group or VM must have, or zero.
@@ -50,7 +50,7 @@ func One(ctx context.Context, s *frame.Server, in *Editing, body string, edit cl
 		return nil, err
 	}
 	change, when := &state.Change{}, Condition{version: version, ofGroup: hasGroup && tag == in.IfMatch}
-	if !hasGroup && !hasVM {
+	if !hasGroup && !hasVM && r.PathValue("list") == "" {
 		change.IfPolicy, when.version = version, 0
 	}
 	return Change(ctx, s, in.Waiting, change, []client.Edit{edit}, when, func(_ int, _, field string) string {
@@ -132,6 +132,8 @@ func outcome(cal state.Calendar, tenant id.Tenant, edits []client.Edit, made sta
 		case e.AddBlocks != nil, e.RemoveBlocks != nil, e.SetBlocks != nil:
 			n := made.Blocks[0]
 			r.Blocks, made.Blocks = client.BlockCounts{Added: n.Added, Removed: n.Removed, Outlasting: n.Outlasting}, made.Blocks[1:]
+		case e.PutAddressList != nil:
+			r.Entries, made.Lists = &client.EntryCounts{Added: made.Lists[0].Added, Removed: made.Lists[0].Removed}, made.Lists[1:]
 		case e.CreateVM != nil:
 			r.VM, made.VMs = client.VMID(made.VMs[0].String()), made.VMs[1:]
 			r.Address, made.Addrs = made.Addrs[0].String(), made.Addrs[1:]

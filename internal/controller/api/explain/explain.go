@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -29,7 +30,7 @@ func (q *question) facts(st *state.State) int {
 		return 0
 	}
 	t, _ := st.Tenant(q.tenant) // One that is missing has nothing.
-	return t.Usage.VMs + t.Usage.Rules + t.Usage.Blocks
+	return t.Usage.VMs + t.Usage.Rules + t.Usage.Blocks + model.CountEntries(st.Lists(t.ID))/8
 }
 
 func (s routes) explain(ctx context.Context, in *struct {

@@ -123,7 +123,7 @@ func (q *question) noteRoute(out *client.Explanation) {
 // opening reports whether an end's leave may rest on a grant that is not yet confirmed.
 func (q *question) opening(e end, side client.Side) bool {
 	confirmed := func(m client.Match) bool {
-		return !q.st.Opening(q.tenant, q.st.Group(q.tenant, view.GroupRef(m.Group)).Version)
+		return !q.st.Opening(q.tenant, q.st.Group(q.tenant, view.GroupRef(m.Group)).Version) && !q.listOpening(m.Rule)
 	}
 	return e.vm != nil && (q.st.Opening(q.tenant, e.vm.Version) || !slices.ContainsFunc(side.Matches, confirmed))
 }

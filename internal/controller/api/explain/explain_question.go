@@ -43,13 +43,6 @@ func (e end) String() string {
 	return e.addr.String()
 }
 
-func (e end) groups() []id.Group {
-	if e.vm != nil {
-		return e.vm.Groups
-	}
-	return nil
-}
-
 func (e end) policyEnd() policy.End {
 	if e.vm != nil {
 		return policy.End{Addr: e.addr, VM: e.vm.ID}

@@ -72,21 +72,22 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 // matchRules names the rules of a VM's groups that allow its side of the flow, or else those that nearly do.
 func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer end) {
 	var names, reasons, nearMisses []string
+	peerGroups := q.groupsOf(peer)
 	for _, member := range self.vm.Groups {
 		g := q.st.Group(q.tenant, state.GroupRef{ID: member})
 		names = append(names, g.Name)
 		for _, r := range g.Rules {
 			switch {
-			case r.Matches(d, q.proto, q.port, peer.addr, peer.groups()) && (!peer.masqueraded || r.AdmitsAnyone()):
+			case r.Matches(d, q.proto, q.port, peer.addr, peerGroups) && (!peer.masqueraded || r.AdmitsAnyone()):
 				rule := view.Rule(q.st, g, r)
 				out.Matches = append(out.Matches, client.Match{Group: client.GroupID(g.ID.String()), GroupName: g.Name, Rule: rule})
 				reason := fmt.Sprintf("%s is in %s, which allows %s", self, g.Name, ruletext.Format(rule))
 				if r.Peer != 0 {
-					reason += fmt.Sprintf(", and %s is in %s", peer, rule.PeerName)
+					reason += ", and " + q.membership(peer, r.Peer)
 				}
 				reasons = append(reasons, reason)
 			case r.Matches(d, q.proto, q.port, r.CIDR.Addr, []id.Group{r.Peer}) && len(nearMisses) < view.NamedInProblem:
-				nearMisses = append(nearMisses, fmt.Sprintf("%s allows %s, which does not include %s", g.Name, ruletext.Format(view.Rule(q.st, g, r)), peer))
+				nearMisses = append(nearMisses, fmt.Sprintf("%s allows %s, which does not include %s", g.Name, ruletext.Format(view.Rule(q.st, g, r)), peer)+q.whyUnlisted(peer, r.Peer))
 			}
 		}
 	}

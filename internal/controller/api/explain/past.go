@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -90,7 +91,7 @@ func nameOfDeleted(ctx context.Context, v *history.View, tenant id.Tenant) (stri
 	return cmp.Or(last, &state.Record{}).Deleted, err
 }
 
-const pastCovers = "This goes by the rules, blocks, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
+const pastCovers = "This goes by the rules, address lists, blocks, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
 
 // explainAt answers a question that lacks its state and its ends.
 func (s routes) explainAt(ctx context.Context, moment string, q question, from, to string) (*frame.Reply[client.Explanation], error) {
@@ -109,7 +110,7 @@ func (s routes) explainAt(ctx context.Context, moment string, q question, from, 
 		if q.from.vm != nil && q.from.vm.Floating == 0 && len(e.Floating) > 0 {
 			*q.pastNAT = past.NAT(ctx, q.tenant, q.from.vm.ID)
 		}
-		e.addBlocks(ctx, q.from.addr, q.to.addr, cmp.Or(*q.pastNAT, q.to.addr))
+		e.addAddresses(ctx, q.from.addr, q.to.addr, cmp.Or(*q.pastNAT, q.to.addr))
 		machines, known := []policy.Endpoint(nil), true
 		if q.from.vm == nil || q.to.vm == nil {
 			machines, known = past.Machines(ctx)
@@ -200,12 +201,13 @@ func (e *excerpt) addEnd(ctx context.Context, field, ref string) (end, error) {
 	return end{addr: a}, nil
 }
 
-// addBlocks takes those of some addresses, and of the VMs that they have led to.
-func (e *excerpt) addBlocks(ctx context.Context, addrs ...policy.Addr) {
+// addAddresses takes the blocks and the entries that held some addresses, and those of the VMs that they have led to.
+func (e *excerpt) addAddresses(ctx context.Context, addrs ...policy.Addr) {
 	for _, v := range e.VMs {
 		addrs = append(addrs, v.Addr, cmp.Or(v.Floating, v.Addr))
 	}
 	slices.Sort(addrs)
+	e.fillLists(ctx, addrs)
 	for _, a := range slices.Compact(addrs) {
 		e.Blocks = append(e.Blocks, e.past.Blocks(ctx, e.Tenant.ID, a)...)
 	}
@@ -226,7 +228,9 @@ func (e *excerpt) addVM(ctx context.Context, v *state.VM) {
 		e.Groups[key], e.Ends[key] = g, ends
 		for _, r := range rules {
 			g.Rules = append(g.Rules, r.Rule)
-			if r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
+			if list, isList := model.ListNamed(r.PeerName); isList {
+				e.nameList(r.Rule.Peer, list)
+			} else if r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
 				e.Groups[r.Rule.Peer] = &state.Group{ID: r.Rule.Peer, Tenant: v.Tenant, Name: r.PeerName}
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/maximum"
 )
 
 const (
@@ -83,16 +84,29 @@ func survey(body []byte) (cost int, _ error) {
 			objects++
 		}
 		switch kind, length := d.StackIndex(d.StackDepth()); {
-		case kind == '[' && length > state.MaxBlocksListed:
-			return 0, Fail(client.CodeQuota, fieldAt(d.StackPointer().Parent()), "the list has %d blocks or more, and a tenant can have %d", length, state.MaxBlocks)
-		case kind == '[' && length == state.MaxEdits+1 && d.StackPointer().Parent().LastToken() != "blocks":
-			return 0, Fail(client.CodeInvalid, fieldAt(d.StackPointer().Parent()), "the list has %d items or more, and the limit is %d: split the request into several", length, state.MaxEdits)
+		case kind == '[' && (length == state.MaxEdits+1 || length == state.MaxBlocksListed+1 || length == maximum.ListEntries+1):
+			if err := checkLength(d.StackPointer().Parent(), length); err != nil {
+				return 0, err
+			}
 		case kind == '{' && length > 2*state.MaxEdits:
 			return 0, Fail(client.CodeInvalid, fieldAt(d.StackPointer().Parent()), "an object can have at most %d fields", state.MaxEdits)
 		case objects > maxObjects || tokens > maxTokens:
 			return 0, Fail(client.CodeInvalid, "", "one change can have at most %d edits and %d rules: split it into several", state.MaxEdits, state.MaxRulesPerChange)
 		}
 	}
+}
+
+// checkLength refuses an array that has grown past the limit of its kind.
+func checkLength(array jsontext.Pointer, length int64) error {
+	switch name := array.LastToken(); {
+	case name == "blocks" && length > state.MaxBlocksListed:
+		return Fail(client.CodeQuota, fieldAt(array), "the list has %d blocks or more, and a tenant can have %d", length, state.MaxBlocks)
+	case name == "entries" && length > maximum.ListEntries:
+		return Fail(client.CodeQuota, fieldAt(array), "the list has %d entries or more, and all of a tenant's lists together can have %d", length, maximum.ListEntries)
+	case name != "blocks" && name != "entries":
+		return Fail(client.CodeInvalid, fieldAt(array), "the list has %d items or more, and the limit is %d: split the request into several", length, state.MaxEdits)
+	}
+	return nil
 }
 
 func tooLarge(limit int64) *client.Error {

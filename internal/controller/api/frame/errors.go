@@ -101,7 +101,7 @@ func FromState(e *state.Error) *client.Error {
 }
 
 // stateFields renames the fields that the API calls otherwise.
-var stateFields = strings.NewReplacer("peer", "peer_group", "quotas", "quota")
+var stateFields = strings.NewReplacer("peer_list", "peer_list", "peer", "peer_group", "quotas", "quota")
 
 // Under puts an error's field inside another.
 func Under(outer string, e *client.Error) *client.Error {

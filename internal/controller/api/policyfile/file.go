@@ -8,6 +8,9 @@
 //	      - {rule: ingress tcp/22 from 192.0.2.0/24, description: the office}
 //	      - {direction: egress, protocol: tcp, ports: 5432, peer_group: db}
 //	      - ingress tcp/22 from 198.51.100.7 until 2030-03-01T14:00:00Z
+//	      - ingress tcp/8443 from @partners
+//	address_lists:
+//	  partners: [192.0.2.128/25, 198.51.100.9]
 //	blocks:
 //	  - 203.0.113.0/24
 //
@@ -30,6 +33,8 @@ import (
 // File is what a file holds.
 type File struct {
 	Groups []Group
+	// Lists is nil if the file does not speak of them.
+	Lists []List
 	// Blocks is nil if the file has no list of them.
 	Blocks     []client.Block
 	BlocksLine int
@@ -88,7 +93,7 @@ func parse(text string) (*File, *Error) {
 		return nil, wrong(documents[1], "a second document starts here: put all the groups in one")
 	}
 	root := documents[0]
-	top, err := fields(root, "groups", "blocks")
+	top, err := fields(root, "groups", "address_lists", "blocks")
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +106,9 @@ func parse(text string) (*File, *Error) {
 		file.Groups = append(file.Groups, g)
 		return err
 	})
+	if lists := top["address_lists"]; lists != nil && err == nil {
+		file.Lists, err = parseLists(lists)
+	}
 	if list := top["blocks"]; list != nil && err == nil {
 		file.BlocksLine = list.Line
 		file.Blocks, err = parseBlocks(list)
@@ -131,7 +139,7 @@ func parseGroup(name, body *yaml.Node) (Group, *Error) {
 }
 
 // partKeys are those of a rule that is given part by part.
-var partKeys = []string{"direction", "protocol", "ports", "icmp_type", "icmp_code", "cidr", "peer_group"}
+var partKeys = []string{"direction", "protocol", "ports", "icmp_type", "icmp_code", "cidr", "peer_group", "peer_list"}
 
 func parseRule(n *yaml.Node) (r client.Rule, _ *Error) {
 	if n.Kind == yaml.ScalarNode {
@@ -187,7 +195,7 @@ func parseParts(n *yaml.Node, f map[string]*yaml.Node) (r client.Rule, err *Erro
 	var icmpType, icmpCode string
 	targets := map[string]*string{
 		"direction": (*string)(&r.Direction), "protocol": (*string)(&r.Protocol), "ports": (*string)(&r.Ports),
-		"icmp_type": &icmpType, "icmp_code": &icmpCode, "cidr": &r.CIDR, "peer_group": (*string)(&r.PeerGroup),
+		"icmp_type": &icmpType, "icmp_code": &icmpCode, "cidr": &r.CIDR, "peer_group": (*string)(&r.PeerGroup), "peer_list": &r.PeerList,
 	}
 	for _, key := range partKeys {
 		if *targets[key], err = scalar(f[key]); err != nil {

@@ -29,7 +29,7 @@ var variants = map[string]string{
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range variants {
 		file, bad := Parse(text)
-		if got := Format(file.Groups); bad != nil || got != clean {
+		if got := Format(file); bad != nil || got != clean {
 			t.Errorf("%s: %v\n%s", name, bad, got)
 		}
 	}

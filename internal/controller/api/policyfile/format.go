@@ -7,17 +7,19 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 // Format writes a file that Parse reads, with the groups in the order given.
-func Format(groups []Group, blocks ...client.Block) string {
-	if text := format(groups, "") + formatBlocks(blocks, ""); Marks(text) <= MaxMarks {
+func Format(f *File) string {
+	escaping := func(escaped string) string {
+		return format(f.Groups, escaped) + formatLists(f.Lists, escaped) + formatBlocks(f.Blocks, escaped)
+	}
+	if text := escaping(""); Marks(text) <= MaxMarks {
 		return text
 	}
-	return format(groups, marks+"-") + formatBlocks(blocks, marks+"-")
+	return escaping(marks + "-")
 }
 
 func format(groups []Group, escaped string) string {

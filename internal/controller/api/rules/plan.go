@@ -53,10 +53,10 @@ func (p *tenantPolicy) byName(spec state.RuleSpec) state.RuleSpec {
 }
 
 func describeSpec(spec state.RuleSpec) client.Rule {
-	r := ruletext.Describe(spec.Rule)
+	r := ruletext.DescribeNamed(spec.Rule, spec.PeerName)
 	r.Description, r.Expires = spec.Description, spec.Term.Expires.Time()
-	if spec.PeerName != "" {
-		r.CIDR, r.PeerGroup = "", client.GroupID(spec.PeerName)
+	if r.PeerName != "" {
+		r.CIDR, r.PeerGroup, r.PeerName = "", client.GroupID(r.PeerName), ""
 	}
 	return r
 }
@@ -67,7 +67,8 @@ func (p *plan) add(line int, e state.Edit) {
 
 // reach works out the edits. Groups are created before any rule is set, so that they may refer to each other.
 // The default group cannot be deleted, so a file that leaves it out leaves it alone.
-func (p *plan) reach(file []policyfile.Group) error {
+func (p *plan) reach(whole *policyfile.File) error {
+	file := whole.Groups
 	// The quota is all that bounds such a change, so a file far past it must not reach the log.
 	t, listed := p.current.tenant, 0
 	if len(file) > max(t.Quotas.Groups, t.Usage.Groups, state.MaxEdits) {
@@ -84,7 +85,11 @@ func (p *plan) reach(file []policyfile.Group) error {
 	for _, g := range p.current.groups {
 		existing[fold.Text(g.Name)] = g
 	}
-	kept := map[string]bool{state.DefaultGroupName: true}
+	kept, err := p.putLists(whole.Lists)
+	if err != nil {
+		return err
+	}
+	kept[state.DefaultGroupName] = true
 	for _, want := range file {
 		kept[fold.Text(want.Name)] = true
 		switch g := existing[fold.Text(want.Name)]; {
@@ -106,6 +111,9 @@ func (p *plan) reach(file []policyfile.Group) error {
 			}
 			if spec.Term.Over(p.now) {
 				continue
+			}
+			if rule.PeerList != "" && !kept[spec.PeerName] {
+				return noListInFile(rule, whole)
 			}
 			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && !kept[spec.PeerName] {
 				return atLine(rule.Line, frame.Fail(client.CodeInvalid, "", "the file has no group %.80q: add it, or change the rule", rule.PeerGroup))
@@ -190,6 +198,8 @@ func (p *plan) describe(tried trial) client.Plan {
 		out.Opens = append(out.Opens, r.beyond(after, before, &spare)...)
 		out.Closes = append(out.Closes, r.beyond(before, after, &spare)...)
 	}
+	out.Opens, out.Closes = append(out.Opens, words.throughLists(true)...), append(out.Closes, words.throughLists(false)...)
+	out.AddressLists = listLines(tried.Lists)
 	out.Blocks, out.Unblocks = blockLines(p.current.calendar, tried.Blocks)
 	out.Replaces = words.replaced(tried.Preview)
 	return out

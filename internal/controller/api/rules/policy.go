@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -39,18 +40,19 @@ type tenantPolicy struct {
 	settled  bool // all of the tenant's changes are enforced, and a wait for its version would wait for no VM
 	groups   []*state.Group
 	blocks   []*state.Block // those of the tenant's own set
-	names    map[id.Group]string
+	lists    []*model.AddressList
+	names    map[id.Group]string // of peers
 	calendar state.Calendar
 }
 
 func (s routes) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 	isLong := func(st *state.State) bool {
 		t, _ := st.Tenant(frame.CallerOf(ctx).Tenant) // One that is missing has nothing.
-		return t.Usage.Groups+t.Usage.Blocks > frame.LongList
+		return t.Usage.Groups+t.Usage.Blocks+model.CountEntries(st.Lists(t.ID)) > frame.LongList
 	}
 	found, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *state.State, c *frame.Caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.Tenant)
-		if err := c.Expect(frame.ObjectCost * (t.Usage.Groups + t.Usage.Rules + t.Usage.Blocks) * 3); err != nil { // as text, and as an answer
+		if err := c.Expect(frame.ObjectCost*(t.Usage.Groups+t.Usage.Rules+t.Usage.Blocks)*3 + entryCost*model.CountEntries(st.Lists(t.ID))); err != nil { // as text, and as an answer
 			return nil, err
 		}
 		p := &tenantPolicy{calendar: st.Calendar(), tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
@@ -59,6 +61,10 @@ func (s routes) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 		p.names = make(map[id.Group]string, len(p.groups))
 		for _, g := range p.groups {
 			p.names[g.ID] = g.Name
+		}
+		p.lists = st.Lists(t.ID)
+		for _, l := range p.lists {
+			p.names[l.ID] = l.PeerName()
 		}
 		for b := range st.Blocks(t.ID, state.BlockKey{}) {
 			if b.InPolicy() {
@@ -88,7 +94,11 @@ func (s routes) exportPolicy(ctx context.Context, _ *frame.InTenant) (*view.Tagg
 		for _, b := range p.blocks {
 			blocks = append(blocks, view.Block(p.calendar, b))
 		}
-		file = policyfile.Format(groups, blocks...)
+		var lists []policyfile.List
+		for _, l := range p.lists {
+			lists = append(lists, policyfile.List{Name: l.Name, Description: l.Description, Entries: l.Entries})
+		}
+		file = policyfile.Format(&policyfile.File{Groups: groups, Lists: lists, Blocks: blocks})
 		return nil
 	})
 	return &view.Tagged[client.Policy]{ETag: view.ETag(p.version), Body: client.Policy{File: file, ETag: view.ETag(p.version)}}, err
@@ -115,7 +125,7 @@ func (s routes) makePlan(ctx context.Context, file *policyfile.File, coverOwnVMs
 	}
 	p := &plan{current: current, now: s.Backend.Present().Date(), change: state.Change{Tenant: frame.CallerOf(ctx).Tenant, IfPolicy: current.version, WholePolicy: true}}
 	mayEditBlocks := len(frame.CallerOf(ctx).Token.Groups) == 0
-	return p, s.Labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file, mayEditBlocks, coverOwnVMs)) })
+	return p, s.Labour(ctx, func() error { return cmp.Or(p.reach(file), p.reachBlocks(file, mayEditBlocks, coverOwnVMs)) })
 }
 
 func (s routes) planPolicy(ctx context.Context, in *struct {
@@ -170,7 +180,7 @@ func (s routes) applyPolicy(ctx context.Context, in *struct {
 			// This is also where the retry of an apply that succeeded ends up, so If-Match is not held against it.
 			return s.confirmPolicy(ctx, in.Waiting, p.current)
 		case ifMatch != 0 && ifMatch != p.current.version:
-			return nil, frame.Fail(client.CodeStale, "If-Match", "the groups, rules, members or blocks have changed since that etag was read: export them again, and redo your edit")
+			return nil, frame.Fail(client.CodeStale, "If-Match", "the groups, rules, members, address lists or blocks have changed since that etag was read: export them again, and redo your edit")
 		}
 		p.change.IgnoreMembers = ifMatch == 0 && !p.restsOnBlocks // the plan rests on the groups alone
 		out, err := s.Commit(ctx, in.Waiting, &state.Command{Change: &p.change, Replans: true},

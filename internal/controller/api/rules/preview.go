@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -26,6 +27,7 @@ type previewer struct {
 	state   *state.State
 	tenant  id.Tenant
 	changed map[id.Group]state.Diff[state.Group]
+	lists   []state.Diff[model.AddressList]
 	steps   int
 }
 
@@ -39,7 +41,7 @@ type side struct {
 }
 
 func newPreviewer(st *state.State, tenant id.Tenant, dry state.Preview) *previewer {
-	p := &previewer{state: st, tenant: tenant, changed: map[id.Group]state.Diff[state.Group]{}}
+	p := &previewer{state: st, tenant: tenant, lists: dry.Lists, changed: map[id.Group]state.Diff[state.Group]{}}
 	for _, d := range dry.Groups {
 		p.changed[cmp.Or(d.After, d.Before).ID] = d
 	}
@@ -60,6 +62,11 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 			after.compareGroup(d.After, d.Before)
 			before.compareGroup(d.Before, d.After)
 		}
+		for _, s := range []*side{before, after} {
+			for _, access := range p.throughLists(s.after) {
+				s.only = append(s.only, client.Effect{Access: access})
+			}
+		}
 		for _, d := range dry.VMs {
 			after.compareVM(d.After, d.Before, before)
 			before.compareVM(d.Before, d.After, after)
@@ -75,7 +82,8 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		ETag: view.ETag(owner.PolicyVersion), Opens: firstLines(after.only), Closes: firstLines(before.only), Blocks: []string{}, Unblocks: []string{},
 		Quarantines: firstLines(after.quarantines), Lifts: firstLines(before.quarantines),
 		Attaches: firstLines(after.addresses), Detaches: firstLines(before.addresses),
-		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,
+		AddressLists: listLines(dry.Lists),
+		Partial:      after.full() || before.full() || len(dry.Blocks) > previewLines,
 	}
 	replaced := p.replaced(dry)
 	blocks, unblocks := blockLines(p.state.Calendar(), firstLines(dry.Blocks))
@@ -139,9 +147,19 @@ func (p *previewer) spec(g *state.Group, r policy.Rule) state.RuleSpec {
 	p.steps += readingSteps
 	spec := state.RuleSpec{Rule: r, Term: state.Term{Expires: p.state.Calendar().Until(g.Expires(r))}}
 	if r.Peer != 0 {
-		spec.PeerName = cmp.Or(p.group(r.Peer, true), p.group(r.Peer, false)).Name
+		spec.PeerName = p.peerName(r.Peer)
 	}
 	return spec
+}
+
+func (p *previewer) peerName(peer id.Group) string {
+	if g := cmp.Or(p.group(peer, true), p.group(peer, false)); g != nil {
+		return g.Name
+	}
+	if l := p.state.FindList(peer); l != nil {
+		return l.PeerName()
+	}
+	return p.lists[slices.IndexFunc(p.lists, func(d state.Diff[model.AddressList]) bool { return d.Either().ID == peer })].After.PeerName()
 }
 
 func (p *previewer) specs(g *state.Group) (specs []state.RuleSpec) {

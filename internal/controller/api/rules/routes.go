@@ -1,4 +1,4 @@
-// Package rules has the API's routes for a tenant's policy: groups, rules, blocks, quarantines, policy files and previews.
+// Package rules has the API's routes for a tenant's policy: groups, rules, address lists, blocks, quarantines, policy files and previews.
 package rules
 
 import "github.com/palisade-cloud/palisade/internal/controller/api/frame"
@@ -11,6 +11,7 @@ func Register(server *frame.Server) {
 	s.groupRoutes()
 	s.ruleSetRoutes()
 	s.blockRoutes()
+	s.listRoutes()
 	s.dryRunRoutes()
 	s.policyRoutes()
 	s.quarantineRoutes()

@@ -30,9 +30,12 @@ func Parse(line string) (client.Rule, *Error) {
 	}
 	r.Direction, r.Term = direction, term
 	// No group's name is four numbers with dots between, or holds a slash or a colon.
-	if strings.ContainsAny(peer, "/:") || strings.Count(peer, ".") == 3 && strings.Trim(peer, digits+".") == "" {
+	switch {
+	case strings.HasPrefix(peer, policy.ListMark):
+		r.PeerList = cmp.Or(ListName(peer), peer)
+	case strings.ContainsAny(peer, "/:") || strings.Count(peer, ".") == 3 && strings.Trim(peer, digits+".") == "":
 		r.CIDR = peer
-	} else {
+	default:
 		r.PeerGroup = client.GroupID(peer)
 	}
 	if _, _, err := Compile(r); err != nil {
@@ -124,6 +127,9 @@ func FormatFlow(proto policy.Proto, port uint16) string {
 // Format writes a rule from Describe as a line that Parse reads. A peer group appears by name, if the rule carries that.
 func Format(r client.Rule) string {
 	peer := cmp.Or(r.PeerName, string(r.PeerGroup), r.CIDR)
+	if r.PeerList != "" {
+		peer = policy.ListMark + r.PeerList
+	}
 	return fmt.Sprintf("%s %s %s %s", r.Direction, formatTraffic(r), linkOf(r.Direction), peer) + formatTerm(r.Term)
 }
 

@@ -27,8 +27,8 @@ func wrong(field, format string, args ...any) *Error {
 	return &Error{Field: field, Message: fmt.Sprintf(format, args...)}
 }
 
-// Compile checks a rule. If its peer is a group given by name, that name is
-// returned for the caller to resolve.
+// Compile checks a rule. If its peer is a group given by name, or an address list, that name is
+// returned, as DescribeNamed takes it, for the caller to resolve.
 func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 	switch fold.Text(in.Direction) {
 	case "ingress":
@@ -42,6 +42,14 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 		return r, "", err
 	}
 	switch group := fold.Text(in.PeerGroup); {
+	case in.PeerList != "" && (group != "" || in.CIDR != ""):
+		err = wrong("peer_list", "a rule has one peer: give only one of cidr, peer_group and peer_list")
+	case in.PeerList != "":
+		if peerName = policy.ListMark + ListName(in.PeerList); peerName == policy.ListMark {
+			err = wrong("peer_list", "the address list has no name: write it as in @office")
+		}
+	case strings.HasPrefix(group, policy.ListMark):
+		err = wrong("peer_group", "%.80q is an address list: give its name as peer_list", group)
 	case group != "" && in.CIDR != "":
 		err = wrong("cidr", "a rule has one peer: give cidr or peer_group, not both")
 	case group != "":
@@ -52,7 +60,7 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 	case in.CIDR != "":
 		r.CIDR, err = ParseCIDR(in.CIDR)
 	default:
-		err = wrong("cidr", "the rule has no peer: give peer_group, or cidr (0.0.0.0/0 means anywhere)")
+		err = wrong("cidr", "the rule has no peer: give peer_group, peer_list, or cidr (0.0.0.0/0 means anywhere)")
 	}
 	return r, peerName, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -61,6 +62,7 @@ func (s routes) createTenant(ctx context.Context, in *struct {
 	quotas := patchOf(in.Body.Quota).Over(state.DefaultQuotas())
 	quotas.DiskMiB, quotas.Blocks = in.Body.Quota.DiskMiB, in.Body.Quota.Blocks
 	quotas.Snapshots, quotas.SnapshotMiB = in.Body.Quota.Snapshots, in.Body.Quota.SnapshotMiB
+	quotas.Lists, quotas.ListEntries = in.Body.Quota.AddressLists, in.Body.Quota.ListEntries
 	result, err := s.Submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
 	if err != nil {
 		return nil, err
@@ -79,7 +81,8 @@ func (s routes) setQuota(ctx context.Context, in *struct {
 		return nil, err
 	}
 	result, err := s.Submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: frame.CallerOf(ctx).Tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
-		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks, IfStill: read}})
+		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks,
+		PatchLists: in.Body.AddressLists, PatchListEntries: in.Body.ListEntries, IfStill: read}})
 	if err != nil {
 		return nil, err
 	}
@@ -139,8 +142,10 @@ func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
 			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
 			Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()), Blocks: new(q.BlockLimit()),
+			AddressLists: new(q.ListLimit()), ListEntries: new(q.EntryLimit()),
 		},
 		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
-			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB()},
+			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB(),
+			AddressLists: len(st.Lists(t.ID)), ListEntries: model.CountEntries(st.Lists(t.ID))},
 	}
 }

@@ -33,6 +33,9 @@ func describeRecord(cal state.Calendar, r *state.Record, operator bool, keep fun
 	for _, a := range r.Taken {
 		all.add(client.AuditDetail{Address: a.String()}, "take_address", "take floating address %s", a)
 	}
+	for i := range r.Lists {
+		all.list(&r.Lists[i])
+	}
 	for i := range r.Groups {
 		all.group(cal, &r.Groups[i])
 	}
@@ -107,8 +110,8 @@ func (all *details) group(cal state.Calendar, c *state.GroupChange) {
 }
 
 func describeNamedRule(g id.Group, r state.NamedRule) *client.Rule {
-	rule := ruletext.Describe(r.Rule)
-	rule.ID, rule.PeerName = client.RuleID(state.RuleID(g, r.Rule).String()), r.PeerName
+	rule := ruletext.DescribeNamed(r.Rule, r.PeerName)
+	rule.ID = client.RuleID(state.RuleID(g, r.Rule).String())
 	if r.Description != "" {
 		rule.Description = &r.Description
 	}

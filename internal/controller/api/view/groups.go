@@ -14,14 +14,11 @@ type Tagged[T any] struct {
 }
 
 func Rule(st *state.State, g *state.Group, r policy.Rule) client.Rule {
-	out := ruletext.Describe(r)
+	out := ruletext.DescribeNamed(r, st.PeerName(g.Tenant, r.Peer))
 	out.ID = client.RuleID(state.RuleID(g.ID, r).String())
 	out.Expires = st.Calendar().Until(g.Expires(r)).Time()
 	if text := g.RuleDescription(r); text != "" {
 		out.Description = &text
-	}
-	if r.Peer != 0 {
-		out.PeerName = st.GroupName(g.Tenant, r.Peer)
 	}
 	return out
 }

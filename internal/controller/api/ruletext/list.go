@@ -1,0 +1,32 @@
+package ruletext
+
+import (
+	"strings"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// ListName takes an address list's name with or without the mark that it has in a rule.
+func ListName(text string) string { return strings.TrimPrefix(fold.Text(text), policy.ListMark) }
+
+// DescribeNamed is Describe for a rule whose peer, if it has one, has a name: a group's, or after policy.ListMark an address list's.
+func DescribeNamed(r policy.Rule, peerName string) client.Rule {
+	out := Describe(r)
+	if list, isList := strings.CutPrefix(peerName, policy.ListMark); isList {
+		out.CIDR, out.PeerGroup, out.PeerList = "", "", list
+	} else {
+		out.PeerName = peerName
+	}
+	return out
+}
+
+// DescribeEntries never returns nil. A network of one address keeps its length, as in a rule.
+func DescribeEntries(entries policy.Networks) []string {
+	texts := make([]string, entries.Len())
+	for i := range texts {
+		texts[i] = entries.At(i).String()
+	}
+	return texts
+}

@@ -1,0 +1,42 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// entriesOf finds changes to an address list.
+func entriesOf(t id.Tenant, list id.Group) Key {
+	return Key{kind: listKey, tenant: t, number: uint64(list)}
+}
+
+// Entries returns those of an address list that held any of some addresses.
+func (p *Past) Entries(ctx context.Context, t id.Tenant, list id.Group, addrs []policy.Addr) policy.Networks {
+	var present policy.Networks
+	var then []policy.Prefix
+	seen := map[policy.Prefix]bool{}
+	note := func(entries policy.Networks, wasThere bool) {
+		for entry := range entries.All {
+			if slices.ContainsFunc(addrs, entry.Contains) && !seen[entry] {
+				if seen[entry] = true; wasThere {
+					then = append(then, entry)
+				}
+			}
+		}
+	}
+	p.since(ctx, entriesOf(t, list), func(st *state.State) { present = st.FindList(list).EntriesOrNone() }, func(r *state.Record) bool {
+		for _, c := range r.Lists {
+			if c.ID == list {
+				note(c.Removed, true)
+				note(c.Added, false)
+			}
+		}
+		return true
+	})
+	note(present, true)
+	return policy.NetworksOf(then...)
+}
