@@ -19,6 +19,7 @@ func furnish(t *testing.T, cluster *apitest.Cluster, tenant, name, text string) 
 	apitest.Must(cluster.Operator.AddPool(ctx, client.PoolSpec{CIDR: floatingPool, Floating: true}))
 	apitest.Must(operator.SetQuota(ctx, client.Quota{Floating: new(2)}))
 	rule := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "443", CIDR: "198.51.100.128/25", Description: &text}
+	apitest.Must(operator.PutAddressList(ctx, name, client.AddressListSpec{Entries: []string{"203.0.113.0/24"}, Description: &text}))
 	made := apitest.Must(operator.Change(ctx, []client.Edit{
 		{CreateGroup: &client.GroupSpec{Name: name, Description: text, Rules: []client.Rule{rule}}},
 		{CreateVM: &client.VMSpec{Name: name, Host: "host-1", Groups: []client.GroupID{client.GroupID(name)}, Labels: map[string]string{"note": text}}},
@@ -37,6 +38,7 @@ func TestNoViewIsWiderThanItsWindow(t *testing.T) {
 	for i, view := range []struct{ route, shows string }{
 		{"/", "host-3"}, {"/hosts/host-1", "running"}, {"/tenants", "All tenants"}, {"/search?q=w", "group"},
 		{tenant + "/vms", "note="}, {tenant + "/vms/" + name, "has quarantined"}, {tenant + "/groups", "default"}, {tenant + "/groups/" + name, "tcp/443"},
+		{tenant + "/address-lists", "Entries"}, {tenant + "/address-lists/" + name, "203.0.113.0/24"},
 		{"/history", "pool"}, {tenant + "/history", "tcp/443"}, {tenant + "/floating", "detached"}, {tenant + "/explain?from=192.0.2.1&traffic=tcp/443&to=" + name, "Denied"},
 	} {
 		b.visit(view.route)

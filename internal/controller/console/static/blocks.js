@@ -5,12 +5,7 @@ import { choice, lines, tick } from "./fields.js";
 import { pagedTable, rowActions } from "./live.js";
 import { change } from "./preview.js";
 import { isOperator, mayEditTenant } from "./rights.js";
-import { description, endColumn, lifetime, traffic, trafficFields, withProtocol } from "./rules.js";
-
-const parseNetworks = (list) => list.split("\n").flatMap((line) => {
-  const [, networks, comment] = /([^#]*)#?(.*)/.exec(line);
-  return networks.split(/[\s,]+/).filter(Boolean).map((cidr) => ({ cidr, comment: comment.trim().replace(/\s+/g, " ") || undefined }));
-});
+import { description, endColumn, lifetime, parseNetworks, traffic, trafficFields, withProtocol } from "./rules.js";
 
 const addBlocks = defineAction("add-blocks", {
   label: "Add block",

@@ -7,6 +7,7 @@ import { mayEditGroup, mayEditTenant, mayEditVM } from "./rights.js";
 import { description, lifetime, otherSetsWith, ruleText, trafficFields, withProtocol } from "./rules.js";
 
 const namesOffered = 30;
+const mostLists = 1000;
 
 async function firstNames(route) {
   const { items, next } = await getList(route, { order: "natural" }, { count: namesOffered });
@@ -71,13 +72,20 @@ export const deleteGroup = groupAction("delete-group", {
 
 const ruleForm = {
   verb: "Apply",
-  load: async (target) => ({ ...(await readGroup(target)), peers: (await firstGroups(target.tenant)).items }),
-  fields: ({ tenant, peers, rule = { protocol: "tcp" } }) => [
+  async load(target) {
+    const [group, peers, lists] = await Promise.all([readGroup(target), firstGroups(target.tenant), getList(path`/tenants/${target.tenant}/address-lists`, {}, { count: mostLists })]);
+    return { ...group, peers: peers.items, lists: lists.items.map(({ name }) => name) };
+  },
+  fields: ({ tenant, peers, lists, rule = { protocol: "tcp" } }) => [
     choice("direction", "Direction", { options: [["ingress", "ingress: the peer calls the members"], ["egress", "egress: the members call the peer"]], value: rule.direction }),
     trafficFields(rule),
-    choice("peer_kind", "Peer", { options: [["cidr", "addresses"], ["group", "a group"]], value: rule.peer_group ? "group" : "cidr", half: true, beginsRow: true }),
+    choice("peer_kind", "Peer", {
+      options: [["cidr", "addresses"], ["group", "a group"], lists.length > 0 && ["list", "an address list"]].filter(Boolean),
+      value: rule.peer_list ? "list" : rule.peer_group ? "group" : "cidr", half: true, beginsRow: true,
+    }),
     text("cidr", "Address or network", { value: rule.cidr ?? "", placeholder: "192.0.2.0/24", required: true, half: true, when: ({ peer_kind }) => peer_kind === "cidr" }),
     lookup("peer_group", "Group", { tenant, kind: "group", first: peers, value: rule.peer_name ?? "", required: true, half: true, when: ({ peer_kind }) => peer_kind === "group" }),
+    choice("peer_list", "Address list", { options: lists.map((name) => [name]), value: rule.peer_list, half: true, when: ({ peer_kind }) => peer_kind === "list" }),
     description(rule),
     rule.expires && choice("end", "End", { options: [["kept", `${moment(rule.expires)}, as now`], ["other", "another, or none"]] }),
     { ...lifetime, when: ({ end }) => end !== "kept", implies: { end: "other" } },

@@ -21,12 +21,13 @@ export const sameEffects = (a, b) => gist(a) === gist(b) && JSON.stringify(a.rep
 
 const inLocalTime = (rule) => code(rule.replace(times, moment));
 
-function access({ group, members, rule, from, vm, peer }) {
+function access({ group, members, rule, from, vm, peer, addresses, more_addresses: more }) {
   const whom = vm ? `for ${vm}, as a member of ${group}` : `for ${group} (${plural(members, "member")})`;
-  return [inLocalTime(rule), muted(whom, peer && `, with ${peer} as the peer`, from && `, from ${moment(from)}`)];
+  return [inLocalTime(rule), muted(whom, peer && `, with ${peer} as the peer`, from && `, from ${moment(from)}`,
+    addresses && `, by ${addresses.join(", ")}`, more && ` and ${plural(more, "more network")}`)];
 }
 
-export function effects({ opens, closes, blocks, unblocks, replaces = [], quarantines = [], lifts = [], attaches = [], detaches = [], partial }) {
+export function effects({ opens, closes, blocks, unblocks, replaces = [], quarantines = [], lifts = [], attaches = [], detaches = [], address_lists: lists = [], partial }) {
   const part = (title, look, items, line) =>
     items.length > 0 && el("section", { class: look }, el("h3", {}, title), el("ul", {}, items.map((item) => el("li", {}, line(item)))));
   const [opening, closing] = [[opens, unblocks, lifts, attaches], [closes, blocks, quarantines, detaches]].map((lists) => lists.flat().length > 0);
@@ -37,6 +38,7 @@ export function effects({ opens, closes, blocks, unblocks, replaces = [], quaran
   ];
   return el("div", { class: "effects" },
     part("Replaces the end or description of", "replaces", replaces, inLocalTime),
+    part("Address lists", "replaces", lists, String),
     part("Lifts", "opens", lifts, String), part("Begins", "closes", quarantines, String),
     part("Opens", "opens", opens, access), part("Lifts a block of", "opens", unblocks, inLocalTime),
     part("Closes", "closes", closes, access), part("Blocks", "closes", blocks, inLocalTime),

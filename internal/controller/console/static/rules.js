@@ -10,17 +10,26 @@ const trafficText = ({ protocol = "any", ports, icmp_type, icmp_code }) =>
 
 export const traffic = (rule) => code(trafficText(rule));
 
+export const listRoute = (tenant, name) => path`/tenants/${tenant}/address-lists/${name}`;
+
+const peerText = (rule) => (rule.peer_list ? `@${rule.peer_list}` : (rule.cidr ?? rule.peer_name ?? rule.peer_group));
+
 export const peer = (tenant, rule) =>
-  rule.cidr ? code(rule.cidr) : link(path`/tenants/${tenant}/groups/${rule.peer_group}`, rule.peer_name ?? rule.peer_group);
+  rule.cidr ? code(rule.cidr) : link(rule.peer_list ? listRoute(tenant, rule.peer_list) : path`/tenants/${tenant}/groups/${rule.peer_group}`, peerText(rule));
 
 export const towards = (rule) => (rule.direction === "ingress" ? " from " : " to ");
 
-export const ruleText = (rule) => `${rule.direction} ${trafficText(rule)}${towards(rule)}${rule.cidr ?? rule.peer_name}`;
+export const ruleText = (rule) => `${rule.direction} ${trafficText(rule)}${towards(rule)}${peerText(rule)}`;
 
 export const setsWith = (rule, sets = []) => sets.filter((set) => set.rules.includes(rule.id)).map((set) => set.id);
 export const otherSetsWith = (rule, sets) => setsWith(rule, sets).filter((set) => set !== "own");
 
 export const endColumn = { title: "Ends", cell: ({ expires }) => (expires ? el("time", {}, moment(expires)) : muted("never")) };
+
+export const parseNetworks = (list) => list.split("\n").flatMap((line) => {
+  const [, networks, comment] = /([^#]*)#?(.*)/.exec(line);
+  return networks.split(/[\s,]+/).filter(Boolean).map((cidr) => ({ cidr, comment: comment.trim().replace(/\s+/g, " ") || undefined }));
+});
 
 const namedProtocols = ["tcp", "udp", "icmp", "any"];
 

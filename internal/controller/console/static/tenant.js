@@ -4,6 +4,7 @@ import { badge, buttons, card, code, el, empty, figure, link, memory, moment, mu
 import { explainView } from "./explain.js";
 import { groupsView, groupView } from "./groups.js";
 import { historyView } from "./history.js";
+import { listsView, listView } from "./lists.js";
 import { live, naturally, numeric, pagedTable } from "./live.js";
 import { createTenant, resumeTenant, setQuotas, suspendTenant } from "./operator-actions.js";
 import { quarantineBadge, quarantines, quarantineTenant } from "./quarantine.js";
@@ -30,6 +31,7 @@ export function tenantPage(tenant, [tab = "vms", item, part], query, operator) {
   const tabs = new Map([
     ["vms", ["VMs", () => (part === "console" ? serialView(tenant, item) : item ? vmView(tenant, item, operator) : vmsView(tenant, query, operator))]],
     ["groups", ["Groups", () => (item ? groupView(tenant, item, operator) : groupsView(tenant))]],
+    ["address-lists", ["Address lists", () => (item ? listView(tenant, item) : listsView(tenant, query))]],
     ["blocks", ["Blocks", () => blocksView(tenant, query)]],
     ["snapshots", ["Snapshots", () => snapshotsCard(tenant)]],
     ["floating", ["Floating addresses", () => floatingView(route)]],
