@@ -46,7 +46,7 @@ func (c condition) isOf(step int) bool { return c.phase != always && c.step == s
 
 func (t *timeline) touches(step int, e *endpoint) bool {
 	for member, r := range t.rulesOf(e) {
-		if member.isOf(step) || r.isOf(step) {
+		if _, listChanges := t.steps[step].Lists[r.key.list]; member.isOf(step) || r.isOf(step) || listChanges {
 			return true
 		}
 	}
@@ -169,6 +169,12 @@ func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all
 		f, sure, possible := t.matched(r.key.Rule, peer)
 		switch {
 		case r.key.Direction != d:
+		case r.key.list != "" && peer != nil: // A list holds no VM.
+		case r.key.list != "":
+			for _, entry := range t.entriesOf(r.key.list) {
+				f[2] = span{uint32(entry.key.Addr), uint32(entry.key.Last())}
+				all = append(all, way{f, []condition{member, r.condition, entry.condition}})
+			}
 		case r.key.peer == "" || r.key.peer == anyPeer:
 			if possible {
 				all = append(all, way{f, []condition{member, r.condition, {unsure: !sure}}})

@@ -58,6 +58,7 @@ const anyPeer client.GroupID = "*"
 type peerRule struct {
 	policy.Rule
 	peer client.GroupID
+	list string
 }
 
 // endpoint is a VM. Its address is zero if it has yet to be made.
@@ -78,6 +79,7 @@ type timeline struct {
 	reading reading
 	ids     map[string]client.GroupID // by the names that the plan leaves them
 	rules   map[client.GroupID][]held[peerRule]
+	lists   map[string][]held[policy.Prefix]
 	vms     map[client.VMID]*endpoint
 	vmIDs   map[string]client.VMID // likewise
 	// The blocks change in blockStep, or in none if that is negative. If they are partial, the new ones may be any.
@@ -99,6 +101,7 @@ func newTimeline(start *tenantPicture, steps []step, r reading) *timeline {
 		t.ids[fold.Text(name)] = g
 	}
 	t.layRules()
+	t.layLists()
 	t.layMembers(t.layVMs())
 	t.layFloating()
 	t.layBlocks(t.steps)
@@ -133,7 +136,7 @@ func (t *timeline) mayBe(a, b client.GroupID) bool {
 
 func (t *timeline) compile(r client.Rule) peerRule {
 	rule, _, _ := ruletext.Compile(r)
-	compiled := peerRule{Rule: rule}
+	compiled := peerRule{Rule: rule, list: r.PeerList}
 	if compiled.Peer = 0; r.PeerGroup != "" {
 		compiled.peer = t.group(r.PeerGroup)
 	}
@@ -180,7 +183,7 @@ func (t *timeline) layRules() {
 			}
 			for _, d := range []policy.Direction{policy.Ingress, policy.Egress} {
 				if rules.Partial { // Its peer is no rule's, so it is new even to a group that allows everything now.
-					everything := peerRule{policy.Rule{Direction: d, Proto: policy.AnyProto, Hi: lastPort}, anyPeer}
+					everything := peerRule{Rule: policy.Rule{Direction: d, Proto: policy.AnyProto, Hi: lastPort}, peer: anyPeer}
 					wanted[g] = append(wanted[g], held[peerRule]{everything, condition{phase: afterStep, step: i, unsure: true}})
 				}
 			}
@@ -189,6 +192,36 @@ func (t *timeline) layRules() {
 	for g := range wanted {
 		t.rules[g] = lay(start[g], func(peerRule) condition { return until[g] }, wanted[g])
 	}
+}
+
+func (t *timeline) layLists() {
+	until, wanted := map[string]condition{}, map[string][]held[policy.Prefix]{}
+	for name := range t.start.lists {
+		wanted[name] = nil
+	}
+	for i, s := range t.steps {
+		for name, entries := range s.Lists {
+			until[name] = condition{phase: beforeStep, step: i}
+			for _, entry := range entries.Known {
+				wanted[name] = append(wanted[name], held[policy.Prefix]{entry, condition{phase: afterStep, step: i, unsure: name == ""}})
+			}
+			if entries.Partial {
+				wanted[name] = append(wanted[name], held[policy.Prefix]{condition: condition{phase: afterStep, step: i, unsure: true}})
+			}
+		}
+	}
+	t.lists = map[string][]held[policy.Prefix]{}
+	for name := range wanted {
+		t.lists[name] = lay(prefixesOf(cmp.Or(t.start.lists[name], &client.AddressList{}).Entries), func(policy.Prefix) condition { return until[name] }, wanted[name])
+	}
+}
+
+// entriesOf takes a list that neither the tenant nor a step has for the one whose name is not known yet.
+func (t *timeline) entriesOf(list string) []held[policy.Prefix] {
+	if entries, known := t.lists[list]; known {
+		return entries
+	}
+	return t.lists[""]
 }
 
 // layVMs returns the step of each VM that has one.

@@ -12,9 +12,10 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// step is what one resource of a plan does to rules, members and blocks, in one change. It says how they end, and the cluster says how they begin.
+// step is what one resource of a plan does to rules, members, lists and blocks, in one change. It says how they end, and the cluster says how they begin.
 // Groups are given by id or by name. The empty one is not known yet.
 type step struct {
 	// What names the resource to the user.
@@ -30,7 +31,9 @@ type step struct {
 	Renames  map[client.GroupID]string                `json:",omitempty"`
 	VM       *stepVM                                  `json:",omitempty"`
 	Floating *stepFloating                            `json:",omitempty"`
-	Blocks   []stepBlocks                             `json:",omitempty"`
+	// Lists has all the entries of some address lists, by name. The empty name is not known yet.
+	Lists  map[string]stepList[policy.Prefix] `json:",omitempty"`
+	Blocks []stepBlocks                       `json:",omitempty"`
 }
 
 // hasUnknownReference reports whether the readings of a step differ.
@@ -79,6 +82,7 @@ var (
 	_ stepper[vm]              = (*vm)(nil)
 	_ stepper[floatingAddress] = (*floatingAddress)(nil)
 	_ stepper[groupPolicy]     = (*groupPolicy)(nil)
+	_ stepper[addressList]     = (*addressList)(nil)
 	_ stepper[blocklist]       = (*blocklist)(nil)
 	_ stepper[formerBlocks]    = (*formerBlocks)(nil)
 )
@@ -176,6 +180,33 @@ func (p *groupPolicy) steps(was *groupPolicy, _ string) []step {
 			made.Members[client.GroupID(key)] = stepList[client.VMID]{g.memberIDs(), !g.knowsMembers()}
 		}
 	}
+	made.Lists = map[string]stepList[policy.Prefix]{}
+	for name := range cmp.Or(was, &groupPolicy{}).lists() {
+		made.Resource, made.Lists[name] = was.SetID.ValueString(), stepList[policy.Prefix]{Partial: p.AddressLists.IsUnknown()}
+	}
+	for name, l := range p.lists() {
+		made.Lists[name] = l.stepEntries()
+	}
+	if p.AddressLists.IsUnknown() {
+		made.Lists[""] = stepList[policy.Prefix]{Partial: true}
+	}
+	return []step{made}
+}
+
+func (l writtenList) stepEntries() stepList[policy.Prefix] {
+	return stepList[policy.Prefix]{l.prefixes(), l.entries.IsUnknown()}
+}
+
+// steps has none for a destroy, which is refused while any rule names the list.
+func (l *addressList) steps(was *addressList, _ string) []step {
+	if l == nil {
+		return nil
+	}
+	name := l.name()
+	made := step{What: "the palisade_address_list " + cmp.Or(name, "(new)"), Lists: map[string]stepList[policy.Prefix]{name: l.written().stepEntries()}}
+	if was != nil {
+		made.Resource = "list " + was.name()
+	}
 	return []step{made}
 }
 
@@ -214,6 +245,9 @@ func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
 		if start.blocks, err = client.All(c.Blocks(ctx, client.BlockFilter{})); err != nil {
 			return err
 		}
+		if err := start.readLists(ctx, c.connection, func(*client.AddressList) bool { return true }); err != nil {
+			return err
+		}
 		l.start = start
 	}
 	summary, caveat, r := "This plan can let through what both configurations deny", "", asNew
@@ -228,6 +262,9 @@ func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
 	}
 	early, late := l.steps[found.early], l.steps[found.late]
 	advice := "Keep the groups with their rules and members in one palisade_policy, which applies them as one change, and give their VMs groups = []."
+	if len(early.Lists)+len(late.Lists) > 0 {
+		advice = "Keep the address lists with the groups, rules and members in one palisade_policy, which applies them as one change."
+	}
 	if early.Blocks != nil || late.Blocks != nil || early.Floating != nil || late.Floating != nil {
 		advice = "A palisade_policy applies rules and members as one change, but has no blocks or addresses."
 	}

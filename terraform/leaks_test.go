@@ -50,6 +50,7 @@ type toyTenant struct {
 	rules  map[client.GroupID][]client.Rule
 	groups map[client.VMID][]client.GroupID
 	blocks []client.Block
+	lists  map[string][]policy.Prefix
 }
 
 var (
@@ -76,7 +77,7 @@ func (d drawer) toyBlocks() []client.Block {
 }
 
 func (t toyTenant) after(steps []step, made int) toyTenant {
-	t.rules, t.groups = maps.Clone(t.rules), maps.Clone(t.groups)
+	t.rules, t.groups, t.lists = maps.Clone(t.rules), maps.Clone(t.groups), maps.Clone(t.lists)
 	for i, s := range steps {
 		for _, g := range s.Emptied {
 			if made>>i&1 == 1 {
@@ -87,6 +88,9 @@ func (t toyTenant) after(steps []step, made int) toyTenant {
 	for i, s := range steps {
 		if made>>i&1 == 0 {
 			continue
+		}
+		for name, entries := range s.Lists {
+			t.lists[name] = entries.Known
 		}
 		for g, rules := range s.Rules {
 			t.rules[g] = slices.Concat(t.rules[g], rules.Known)
@@ -111,6 +115,9 @@ func (t toyTenant) allows(self client.VMID, d policy.Direction, peer client.VMID
 		slices.ContainsFunc(groups, func(g client.GroupID) bool {
 			return slices.ContainsFunc(t.rules[g], func(r client.Rule) bool {
 				rule, _, _ := ruletext.Compile(r)
+				if _, peerIsVM := t.groups[peer]; r.PeerList != "" && (peerIsVM || !slices.ContainsFunc(t.lists[r.PeerList], func(p policy.Prefix) bool { return p.Contains(network.Addr) })) {
+					return false
+				}
 				return rule.Matches(d, policy.TCP, port, network.Addr, nil) && (r.PeerGroup == "" || slices.Contains(t.groups[peer], r.PeerGroup))
 			})
 		})
@@ -147,7 +154,10 @@ func (t toyTenant) picture() *tenantPicture {
 		vms = append(vms, client.VM{ID: v, Name: string(v), Address: toyAddresses[v], Groups: in})
 	}
 	p := newPicture(groups, vms)
-	p.blocks = t.blocks
+	p.blocks, p.lists = t.blocks, map[string]*client.AddressList{}
+	for name, entries := range t.lists {
+		p.lists[name] = &client.AddressList{Entries: ruletext.DescribeEntries(policy.NetworksOf(entries...))}
+	}
 	return p
 }
 
@@ -156,7 +166,7 @@ func TestALeakIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 	leaking := 0
 	for seed := range uint64(3000) {
 		d := drawer{rand.New(rand.NewPCG(seed, 0))}
-		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{}, d.toyBlocks()}
+		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{}, d.toyBlocks(), nil}
 		steps := []step{{Blocks: []stepBlocks{{BlockList: client.BlockList{Blocks: d.toyBlocks(), By: client.RoleTenant}}}}}
 		for _, g := range toyGroups {
 			tenant.rules[g], steps = d.toyRules(), append(steps, step{Emptied: []client.GroupID{g}, Rules: map[client.GroupID]stepList[client.Rule]{g: {Known: d.toyRules()}}})

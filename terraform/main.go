@@ -81,6 +81,7 @@ type connection struct {
 	// token says whose idempotency keys it has: operators have their own, and a read-only token has none.
 	token               *client.Token
 	groupNames, vmNames newNames
+	listNames           newNames
 	quota               client.Quota
 	sets                setsSeen
 	deletedSets         deletedSets
@@ -120,6 +121,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	made := &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
+		listNames:     newNamesOf(identity, "address list"),
 		outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
 		planLog:       planLog{runFolder: runFolderOf(identity, "plan")},
 		replacements:  replacements{runFolderOf(identity, "replacement")}, retirements: retirements{vmMarks{runFolderOf(identity, "retirement")}},
@@ -143,7 +145,7 @@ func resourceTypes() map[string]resourceType {
 	byName := map[string]resourceType{}
 	for _, t := range []resourceType{
 		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
-		newResource[snapshot]("snapshot"), newResource[vmLimits]("vm_limits"),
+		newResource[snapshot]("snapshot"), newResource[vmLimits]("vm_limits"), newResource[addressList]("address_list"),
 		newResource[groupPolicy]("policy"), &blocklistResource{*newResource[blocklist]("blocklist")}, newResource[formerBlocks]("blocks"),
 	} {
 		byName[t.typeName()] = t

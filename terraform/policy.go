@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,10 @@ import (
 // The cluster records which groups are its own: they have its rule set. So a refresh finds whatever a write has done, answered or not.
 type groupPolicy struct {
 	common
-	Groups   types.Map    `tfsdk:"groups"`
-	GroupIDs types.Map    `tfsdk:"group_ids"`
-	SetID    types.String `tfsdk:"set_id"`
+	Groups       types.Map    `tfsdk:"groups"`
+	AddressLists types.Map    `tfsdk:"address_lists"`
+	GroupIDs     types.Map    `tfsdk:"group_ids"`
+	SetID        types.String `tfsdk:"set_id"`
 }
 
 const (
@@ -39,11 +41,17 @@ const (
 // policyOf is empty for a group that no policy has.
 func policyOf(g *client.Group) client.RuleSetID {
 	for _, set := range g.RuleSets {
-		if word, is := strings.CutPrefix(string(set.ID), policyPrefix); is && len(word) == policyWordLength {
+		if isPolicy(string(set.ID)) {
 			return set.ID
 		}
 	}
 	return ""
+}
+
+// isPolicy takes a rule set's id, or a list's keeper.
+func isPolicy(mark string) bool {
+	word, is := strings.CutPrefix(mark, policyPrefix)
+	return is && len(word) == policyWordLength
 }
 
 // policyWordLength sets a policy's rule set apart from one that a person has called, say, policy-office.
@@ -70,12 +78,13 @@ var policyGroupSchema = schema.NestedAttributeObject{Attributes: map[string]sche
 
 func (*groupPolicy) schema() schema.Schema {
 	return schema.Schema{
-		Description: "Groups with their rules and members. They change at once: no packet passes that both the old and the new deny, and what both allow loses none.",
+		Description: "Groups with their rules and members, and address lists. They change at once: no packet passes that both the old and the new deny, and what both allow loses none.",
 		Attributes: map[string]schema.Attribute{
-			"id":        constant("A word that tells this resource from any other."),
-			"set_id":    constant("The rule set that marks its groups, and holds their rules."),
-			"groups":    schema.MapNestedAttribute{NestedObject: policyGroupSchema, Required: true, Description: "By name."},
-			"group_ids": schema.MapAttribute{ElementType: types.StringType, Computed: true, Description: "By name."},
+			"id":            constant("A word that tells this resource from any other."),
+			"set_id":        constant("The rule set that marks its groups, and holds their rules."),
+			"groups":        schema.MapNestedAttribute{NestedObject: policyGroupSchema, Required: true, Description: "By name."},
+			"address_lists": schema.MapNestedAttribute{NestedObject: policyListSchema, Optional: true, Description: "By name. They change together with the rules."},
+			"group_ids":     schema.MapAttribute{ElementType: types.StringType, Computed: true, Description: "By name."},
 		},
 	}
 }
@@ -139,6 +148,9 @@ func (p *groupPolicy) checkReferences() error {
 			return fmt.Errorf("group %s is null: leave it out, or write {} for a group with no rules", name)
 		}
 	}
+	if err := p.checkListNames(); err != nil {
+		return err
+	}
 	for _, g := range groups {
 		for _, r := range parseRules(g.rules) {
 			if _, listed := groups[peerName(r)]; !listed && peerName(r) != "" && peerName(r) != defaultGroup {
@@ -173,7 +185,10 @@ func (p *groupPolicy) plan(ctx context.Context, pl *planning, was *groupPolicy) 
 		return err
 	}
 	p.planIDs(was, types.StringUnknown())
-	now, err := pictureOf(ctx, pl.connection)
+	if err := p.giveListNames(pl, was); err != nil {
+		return err
+	}
+	now, err := tried.picture(ctx, pl.connection)
 	if err != nil {
 		return err
 	}
@@ -184,8 +199,14 @@ func (p *groupPolicy) plan(ctx context.Context, pl *planning, was *groupPolicy) 
 	if taken != nil {
 		pl.warn("The policy takes over groups", "These exist already: %s. From now on the policy has all their rules, and deletes a group that it ceases to list.", some(taken))
 	}
-	if edits := tried.edits(now); edits != nil {
-		return sureRefusal(pl.Check(ctx, edits), client.CodeNotFound, client.CodeForbidden)
+	if taken, err = tried.listsTakenOver(now); err != nil {
+		return err
+	}
+	if taken != nil {
+		pl.warn("The policy takes over address lists", "These exist already: %s. From now on the policy has all their entries, and deletes a list that it ceases to name.", some(taken))
+	}
+	if edits := tried.edits(now); edits != nil && !p.AddressLists.IsUnknown() {
+		return sureRefusal(pl.Check(ctx, append(p.standInLists(pl, now), edits...)), client.CodeNotFound, client.CodeForbidden)
 	}
 	return nil
 }
@@ -220,20 +241,23 @@ func (p *groupPolicy) create(ctx context.Context, c *call) error {
 func (p *groupPolicy) update(ctx context.Context, c *call, was *groupPolicy) error {
 	var refused []client.Edit
 	for {
-		now, err := pictureOf(ctx, c.connection)
+		now, err := p.picture(ctx, c.connection)
 		if err != nil {
 			return err
 		}
 		if _, err := p.takenOver(now, was); err != nil {
 			return err
 		}
-		if err := p.checkShown(now, was); err != nil {
+		if _, err := p.listsTakenOver(now); err != nil {
+			return err
+		}
+		if err := cmp.Or(p.checkShown(now, was), p.checkListsShown(now, was)); err != nil {
 			return err
 		}
 		edits := p.edits(now)
 		change, err := c.changed(ctx, edits...)
 		code := client.CodeOf(err)
-		if overtaken := code == client.CodeStale || code == client.CodeNotFound || code == client.CodeInUse; overtaken && !mayBeMade(err) && !reflect.DeepEqual(edits, refused) {
+		if overtaken := code == client.CodeStale || code == client.CodeNotFound || code == client.CodeInUse || code == client.CodeNameTaken; overtaken && !mayBeMade(err) && !reflect.DeepEqual(edits, refused) {
 			refused = edits // A VM may have come or gone since the tenant was read.
 			continue
 		}
@@ -282,10 +306,11 @@ func (p *groupPolicy) read(ctx context.Context, c *call) error {
 		}
 		p.ID, p.SetID = types.StringValue(drawnWord()), types.StringValue(string(policyOf(g)))
 	}
-	now, err := pictureOf(ctx, c.connection)
+	now, err := p.picture(ctx, c.connection)
 	if err != nil {
 		return err
 	}
+	p.AddressLists = p.showLists(now)
 	kind := policyGroupSchema.Type().(types.ObjectType)
 	written, groups, ids := p.groups(), map[string]attr.Value{}, map[string]client.GroupID{}
 	for _, held := range now.groupsOf(p.setID()) {

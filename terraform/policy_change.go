@@ -19,6 +19,8 @@ type tenantPicture struct {
 	named   map[string]*client.Group // by folded name
 	nameOf  map[client.GroupID]string
 	members map[client.GroupID]map[client.VMID]bool
+	// lists are by name. Only those that readLists was asked for have their entries.
+	lists map[string]*client.AddressList
 	// blocks are read only for the search for leaks.
 	blocks []client.Block
 }
@@ -71,6 +73,8 @@ const (
 	aspectRule            aspectKind = "the rule"
 	aspectRuleDescription aspectKind = "the description of the rule"
 	aspectMember          aspectKind = "the member"
+	aspectList            aspectKind = "the list itself"
+	aspectEntry           aspectKind = "the entry"
 )
 
 func (a aspect) String() string { return strings.TrimSpace(string(a.kind) + " " + a.of) }
@@ -85,8 +89,8 @@ func (t *tenantPicture) aspectsOf(description string, rules []client.Rule, membe
 			continue
 		}
 		rule, peerName, _ := ruletext.Compile(r)
-		plain := ruletext.Describe(rule)
-		if name := t.nameOf[plain.PeerGroup]; name != "" || peerName != "" {
+		plain := ruletext.DescribeNamed(rule, peerName)
+		if name := t.nameOf[plain.PeerGroup]; plain.PeerList == "" && (name != "" || peerName != "") {
 			plain.CIDR, plain.PeerGroup = "", client.GroupID(name+peerName)
 		}
 		line := ruletext.Format(plain)
@@ -176,23 +180,23 @@ func (p *groupPolicy) checkShown(now *tenantPicture, was *groupPolicy) error {
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		held := now.named[key]
 		if _, stays := groups[key]; stays && former[key].name != "" && (held == nil || string(held.ID) != formerIDs[former[key].name]) {
-			return changedSincePlan(key, aspect{kind: aspectExists})
+			return changedSincePlan("group "+key, aspect{kind: aspectExists})
 		}
 		has, shown := now.held(held, held != nil && policyHasMembers(held)), now.written(former[key])
 		for _, a := range has.differences(now.written(groups[key]), aspectExists, aspectDescription, aspectRule, aspectRuleDescription, aspectMember) {
 			if takesMembers := a.kind == aspectMember && former[key].members.IsNull(); has[a] != shown[a] && (!takesMembers || has[a] != "") {
-				return changedSincePlan(key, a)
+				return changedSincePlan("group "+key, a)
 			}
 		}
 	}
 	return nil
 }
 
-func changedSincePlan(group string, a aspect) error {
-	return fmt.Errorf("nothing was applied, since %s has changed in group %s, which the plan did not show: plan again, with a refresh", a, group)
+func changedSincePlan(object string, a aspect) error {
+	return fmt.Errorf("nothing was applied, since %s has changed in %s, which the plan did not show: plan again, with a refresh", a, object)
 }
 
-// edits take the tenant to the policy. Groups are made first, so that rules may name each other's. A group that has changed since it was read refuses its edits.
+// edits take the tenant to the policy. Lists and groups are made first, so that rules may name each other's. A group that has changed since it was read refuses its edits.
 func (p *groupPolicy) edits(now *tenantPicture) []client.Edit {
 	var creations, rest []client.Edit
 	groups := p.groups()
@@ -216,7 +220,8 @@ func (p *groupPolicy) edits(now *tenantPicture) []client.Edit {
 			rest = append(append(rest, now.regroup(held, nil)...), client.Edit{DeleteGroup: held.ID})
 		}
 	}
-	return append(creations, rest...)
+	puts, deletions := p.listEdits(now)
+	return slices.Concat(puts, creations, rest, deletions)
 }
 
 func deleteSet(g *client.Group, set client.RuleSetID) client.Edit {
