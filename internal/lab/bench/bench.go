@@ -191,7 +191,8 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	outcomes := r.log.outcomes.TakeAll()
 	r.chargeDetours(outcomes)
 	report.Flood = r.reportFlood(outcomes, reads)
-	rec.Changes = appendChanges(append(rec.Changes, r.log.moves...), outcomes, r.log.edits.TakeAll())
+	rec.Changes = appendChanges(slices.Concat(rec.Changes, r.log.moves, r.log.swaps), outcomes, r.log.edits.TakeAll())
+	report.ListSwapsMs = swapTimes(r.log.swaps)
 
 	r.say("reading the final state")
 	leases, err := r.collect(ctx, rec)

@@ -56,6 +56,8 @@ type changeLog struct {
 	// placements are those of the VMs created, and moves what the cluster made of some afterwards.
 	placements []placement
 	moves      []record.Change
+	// swaps are those of address lists.
+	swaps []record.Change
 
 	// owed is how many more VMs' deletes than creates have been refused, less those that are being repeated.
 	owed int
@@ -215,20 +217,23 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 		o.answered = fleet.Now()
 	}
 	var cause string
-	switch refusal, _ := errors.AsType[*client.Error](err); {
-	case err == nil:
-		o.state = record.Enforced
-	case reply != nil:
-		o.state, cause = record.Committed, "committed, then "+string(client.CodeOf(err))
-	case refusal != nil && !refusal.InDoubt:
-		o.state, o.overloaded, cause = record.Refused, refusal.Code == client.CodeOverloaded, string(refusal.Code)
-	default:
-		o.state, cause = record.Unknown, "in doubt after "+string(client.CodeOf(err))
-	}
-	if reply != nil {
+	if o.state, o.overloaded, cause = outcomeOf(reply, err); reply != nil {
 		o.version = record.Version(reply.Version)
 	}
 	return answer{c, o, made, route.taken(), cause}
+}
+
+// outcomeOf gives a cause unless the change was enforced.
+func outcomeOf(reply *client.Change, err error) (_ record.Outcome, overloaded bool, cause string) {
+	switch refusal, _ := errors.AsType[*client.Error](err); {
+	case err == nil:
+		return record.Enforced, false, ""
+	case reply != nil:
+		return record.Committed, false, "committed, then " + string(client.CodeOf(err))
+	case refusal != nil && !refusal.InDoubt:
+		return record.Refused, refusal.Code == client.CodeOverloaded, string(refusal.Code)
+	}
+	return record.Unknown, false, "in doubt after " + string(client.CodeOf(err))
 }
 
 func (r *run) settle(a answer) {

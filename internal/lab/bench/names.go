@@ -210,6 +210,10 @@ func (n *names) readRule(r client.Rule) (record.Rule, error) {
 		}
 		rule.Low, rule.High = uint16(low), uint16(high)
 	}
+	if r.PeerList == listName {
+		rule.PeerGroup = theList
+		return rule, nil
+	}
 	if r.PeerGroup != "" {
 		peer, err := lookUp(n.groupOf, r.PeerGroup)
 		rule.PeerGroup = groupNumber(peer)

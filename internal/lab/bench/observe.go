@@ -89,6 +89,9 @@ func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
 		if err == nil && r.spec.HasBlocks() {
 			facts, err = r.names.appendReadBlocks(ctx, facts, r.names.asOperator[t])
 		}
+		if err == nil && r.hasList(workload.TenantIx(t)) {
+			facts, err = appendReadList(ctx, facts, r.names.asOperator[t])
+		}
 		if err != nil {
 			return fmt.Errorf("read back tenant %d: %w", t+1, err)
 		}

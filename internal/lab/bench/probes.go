@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -41,6 +42,9 @@ func (r *run) sendProbes(ctx context.Context) error {
 func (r *run) nextOrder() (o fleet.Order, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.spec.Tenants.Listed) > 0 && r.KernelHosts == 0 && rand.Float64() < callerShare {
+		return r.callerOrder()
+	}
 	p := r.prober.Next()
 	o.Send = record.Send{
 		From: vmNumber(p.From), To: vmNumber(p.To), Host: hostNumber(r.world.VMs[p.From].Host), Dst: record.Addr(r.world.VMs[p.To].Addr),

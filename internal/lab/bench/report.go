@@ -34,6 +34,8 @@ type Report struct {
 	Reads    *Reads       `json:"reads,omitempty"`
 	StagesMs *StageReport `json:"stages_ms,omitempty"`
 	Flood    *FloodReport `json:"flood,omitempty"`
+	// ListSwapsMs are the times to enforced of the swaps of address lists, which are not among the changes.
+	ListSwapsMs *Times `json:"list_swaps_ms,omitempty"`
 	// NotEnforced counts the changes that were not enforced, by cause.
 	NotEnforced map[string]int `json:"not_enforced,omitempty"`
 

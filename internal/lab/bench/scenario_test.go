@@ -174,3 +174,19 @@ func TestBlocksAndExpiryAcrossAFailover(t *testing.T) {
 		}
 	})
 }
+
+func TestListsAreSwappedAcrossAFailoverAndAPausedHost(t *testing.T) {
+	scenario(t, 6, func(t *testing.T, spec *workload.Spec) {
+		spec.Tenants.Listed, spec.Tenants.ListSwapsPerS = []int{1000, 2}, 5
+		spec.Faults = []workload.Fault{
+			{AtS: 1, ForS: 2, Kind: workload.Kill, Target: workload.Leader, Count: 1}, {AtS: 3.5, ForS: 1, Kind: workload.Pause, Target: workload.Hosts, Count: 1},
+		}
+		report, rec := mustPass(t, spec, options(t))
+		delivered := slices.ContainsFunc(rec.Fates, func(f record.Fate) bool {
+			return f.Verdict == record.Delivered && slices.ContainsFunc(rec.Sends, func(s record.Send) bool { return s.Tag == f.Tag && s.From == 0 })
+		})
+		if report.ListSwapsMs == nil || report.ListSwapsMs.Count < 4 || !delivered {
+			t.Errorf("the swaps are %+v, and a listed caller got in: %t", report.ListSwapsMs, delivered)
+		}
+	})
+}

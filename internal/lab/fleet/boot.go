@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -90,18 +91,25 @@ func (b *boot) dropped(d userspace.Drop) {
 	b.note(d.Packet, fate)
 }
 
+// send takes an order with no sender for one from the outside, to a guest of a userspace filter.
 func (b *boot) send(o Order) {
 	b.mu.Lock()
-	g := b.byNumber[o.From]
+	g := b.byNumber[cmp.Or(o.From, o.To)]
 	b.mu.Unlock()
 	if g == nil {
 		return
 	}
+	var send func([]byte)
+	if o.From == 0 {
+		send = b.path.(userspacePath).FromUplink
+	} else {
+		send, o.Src = g.port.Send, record.Addr(g.addr)
+	}
 	bytes := packet.Probe{Tag: uint64(o.Tag), Header: packet.Header{
-		Src: g.addr, Dst: policy.Addr(o.Dst), Proto: uint8(o.Proto), SrcPort: o.SrcPort, DstPort: o.DstPort, Flags: o.TCPFlags,
+		Src: policy.Addr(o.Src), Dst: policy.Addr(o.Dst), Proto: uint8(o.Proto), SrcPort: o.SrcPort, DstPort: o.DstPort, Flags: o.TCPFlags,
 	}}.Append(make([]byte, 0, 64))
-	o.Src, o.At = record.Addr(g.addr), Now()
-	g.port.Send(bytes)
+	o.At = Now()
+	send(bytes)
 	b.journal.sends.Put(o.Send)
 }
 

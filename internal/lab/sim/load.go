@@ -96,7 +96,7 @@ func (w *world) drawRule(t *tenant) policy.Rule {
 
 func (w *world) send(t *tenant, d draft) {
 	sent := w.now
-	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: w.restartingDiscarded(d.edits), IfPolicy: d.ifPolicy, WholePolicy: d.wholePolicy}}, func(r state.Result) {
+	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: w.namingLists(w.restartingDiscarded(d.edits)), IfPolicy: d.ifPolicy, WholePolicy: d.wholePolicy}}, func(r state.Result) {
 		if r.Err != nil {
 			return
 		}

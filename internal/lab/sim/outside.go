@@ -17,6 +17,9 @@ func (w *world) drawOutside() policy.Addr {
 	if len(w.rec.Networks) > 0 && w.chance(0.3) {
 		return office.Addr + 1
 	}
+	if w.lists != nil {
+		return outside + policy.Addr(w.rng.IntN(callers))
+	}
 	return outside
 }
 

@@ -67,6 +67,7 @@ type world struct {
 	tenants     []*tenant
 	demands     map[id.Tenant]demand
 	live        *liveMoves
+	lists       *listing
 	// natAddrs counts the NAT addresses that hosts have had. It stays zero in a run whose hosts do not masquerade.
 	natAddrs policy.Addr
 	// natLeft says when each former one was last a filter's.
@@ -372,7 +373,9 @@ func (w *world) heal() {
 	}
 	pick(w.schedule, w.controllers...).replica.View(func(s *state.Live) {
 		for _, t := range w.tenants {
-			w.rec.Final = append(w.rec.Final, final(s.View, t))
+			held := final(s.View, t)
+			held.Facts = append(held.Facts, w.finalLists(s.View, t)...)
+			w.rec.Final = append(w.rec.Final, held)
 		}
 	})
 	w.replay()
@@ -390,6 +393,9 @@ func (w *world) judge() Outcome {
 	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}}
 	w.recordTiming()
 	w.recordSends()
+	if w.lists != nil {
+		w.markLists()
+	}
 	for _, h := range w.hosts {
 		if h.excused != 0 {
 			rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: record.Host(h.id), From: h.excused, To: record.Forever})

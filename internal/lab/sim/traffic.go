@@ -70,8 +70,8 @@ func (w *world) probe() {
 		p.SrcPort = pick[uint16](s, lowPort, highPort) // so that flows meet on the same ports, and may be allowed both ways
 	}
 	switch addr, vms := w.pool.Addr+policy.Addr(w.rng.IntN(1<<(32-w.pool.Bits))), w.vmsOf(g.Tenant); {
-	case w.chance(0.2): // to the outside
-	case w.chance(0.15):
+	case w.chance(0.2), w.lists != nil && w.chance(0.3): // to the outside
+	case w.chance(0.15), w.lists != nil && w.chance(0.5):
 		p.From, p.To, p.Src, p.Dst = 0, p.From, p.Dst, p.Src
 		if w.chance(0.6) {
 			p.Floating = record.Addr(w.drawFloating())

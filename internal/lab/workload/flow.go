@@ -66,7 +66,7 @@ func (p *Prober) through(g GroupIx, r Rule, own, peer VMIx) (f flow, ok bool) {
 		}
 	}
 	if peer == None {
-		among := p.vmsInReach(t)
+		among := p.VMsInReach(t)
 		if r.Peer != None {
 			among = p.membersInReach(r.Peer)
 		}
@@ -142,7 +142,7 @@ func (p *Prober) allowed() flow {
 // stray draws a flow inside a tenant to a port that is most likely closed.
 func (p *Prober) stray() flow {
 	f := flow{p.anyVM(), p.anyVM(), drawProto(p.rng), p.port(firstPort, lastPort)}
-	if v, ok := p.findVM(p.vmsInReach(p.VMs[f.to].Tenant), func(v VMIx) bool { return v != f.to }); ok {
+	if v, ok := p.findVM(p.VMsInReach(p.VMs[f.to].Tenant), func(v VMIx) bool { return v != f.to }); ok {
 		f.from = v
 	}
 	return f

@@ -71,7 +71,8 @@ func (w *World) seesBothEnds(p Probe) bool {
 	return w.reach == nil || w.inReach(p.From) && w.inReach(p.To) && !w.reach.beyond[w.VMs[p.To].Addr]
 }
 
-func (w *World) vmsInReach(t TenantIx) []VMIx {
+// VMsInReach returns those of a tenant's VMs that a filter judges.
+func (w *World) VMsInReach(t TenantIx) []VMIx {
 	if w.reach == nil {
 		return w.Tenants[t].VMs
 	}

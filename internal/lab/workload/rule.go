@@ -57,7 +57,7 @@ func (g *Group) find(r Rule) int {
 // room counts rules that are on their way out too, since the cluster may see
 // the changes in flight in any order.
 func (g *Group) room(egress bool) int {
-	n := maxRules
+	n := MaxRules
 	for i := range g.rules {
 		if g.rules[i].Egress == egress {
 			n--

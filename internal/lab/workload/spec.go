@@ -73,6 +73,10 @@ type Tenants struct {
 	SizeMax  int     `json:"size_max" minimum:"1" maximum:"4000000"`
 	// Blocked gives each of the first tenants so many blocks of outside addresses, which no change touches.
 	Blocked []int `json:"blocked" required:"false"`
+	// Listed gives each of the first tenants an address list of so many entries, which a rule of each of its groups names.
+	// Each such tenant replaces all its entries but one ListSwapsPerS times a second, and waits for one swap before it sends the next.
+	Listed        []int   `json:"listed" required:"false"`
+	ListSwapsPerS float64 `json:"list_swaps_per_s" required:"false" minimum:"0" maximum:"1000"`
 }
 
 // Groups shapes the first policy.

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/maximum"
 )
 
 // The load stays inside these limits, which every cluster must allow.
 const (
-	maxRules   = 100 // in a group, each way
+	MaxRules   = 100 // in a group, each way
 	maxGroups  = 10  // that one VM is in
 	maxMembers = 100_000
 	// MaxEdits is the most edits that one change holds.
@@ -85,6 +87,8 @@ func (t Tenants) validate() error {
 	switch tenants, vms := t.others(); {
 	case tenants < 0:
 		return fmt.Errorf("tenants.largest: lists %d tenants, but tenants.count is %d", len(t.Largest), t.Count)
+	case len(t.Listed) > t.Count || slices.ContainsFunc(t.Listed, func(n int) bool { return n < 2 || n > maximum.ListEntries }):
+		return fmt.Errorf("tenants.listed: give at most tenants.count sizes, each from 2 to %d", maximum.ListEntries)
 	case vms < tenants:
 		return fmt.Errorf("tenants.vms: tenants.largest and one VM for each other tenant need %d", t.VMs-vms+tenants)
 	case vms > tenants*t.SizeMax:
@@ -105,8 +109,8 @@ func (g Groups) validate(largest []int) error {
 	if g.PerVM[0] < 0 || g.PerVM[0] > g.PerVM[1] {
 		return fmt.Errorf("groups.per_vm: %v is not [min, max]", g.PerVM)
 	}
-	if g.Rules[0] < 0 || g.Rules[0] > g.Rules[1] || g.Rules[1] > maxRules {
-		return fmt.Errorf("groups.rules: %v is not [min, max] within 0 to %d", g.Rules, maxRules)
+	if g.Rules[0] < 0 || g.Rules[0] > g.Rules[1] || g.Rules[1] > MaxRules {
+		return fmt.Errorf("groups.rules: %v is not [min, max] within 0 to %d", g.Rules, MaxRules)
 	}
 	return nil
 }

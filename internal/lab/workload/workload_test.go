@@ -146,7 +146,7 @@ func TestEveryChangeAltersThePolicyInAnyOrder(t *testing.T) {
 		case RuleAdd, RuleRemove:
 			held.flip(t, starts, "rule ", e.Group, e.Rule)
 			counts[fmt.Sprint(e.Group, e.Rule.Egress)] += step
-			if counts[fmt.Sprint(e.Group, e.Rule.Egress)] > maxRules {
+			if counts[fmt.Sprint(e.Group, e.Rule.Egress)] > MaxRules {
 				t.Fatalf("group %d has too many rules", e.Group)
 			}
 		case MemberAdd, MemberRemove:

@@ -1,0 +1,11 @@
+about: A swap of an address list does not wait for the hosts whose VMs admit its entries.
+tests:
+  - package: internal/lab/sim
+    run: TestAddressListsKeepThePromises
+    says: "seed "
+edits:
+  - file: internal/core/rollout/scope.go
+    old: |
+      if peer := w.groups.Get(list); peer != nil {
+    new: |
+      if peer := w.groups.Get(list); peer != nil && false {
