@@ -9,6 +9,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 ## Decisions
 
+- [Address lists: an outside end has groups too](decisions/address-lists.md)
 - [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
 - [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
 - [The operator's own certificate](decisions/api-certificate.md)
