@@ -147,6 +147,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"AListAdmitsNoMasqueradedCaller", aListAdmitsNoMasqueradedCaller},
 		{"AnAddressInTheMostListsIsInEach", anAddressInTheMostListsIsInEach},
 		{"AnAddressThatIsHandedBetweenListsLosesNothing", anAddressThatIsHandedBetweenListsLosesNothing},
+		{"AListedEndIsBilledAndLimitedAsTheOutside", aListedEndIsBilledAndLimitedAsTheOutside},
 		{"AListFollowsALiveMove", aListFollowsALiveMove},
 		{"RandomListsMeanTheirEntries", randomListsMeanTheirEntries},
 		{"AHostEndsAnExpiredRuleByItself", aHostEndsAnExpiredRuleByItself},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // The address lists. One sorts before the groups, and the other after them.
@@ -128,6 +129,21 @@ func anAddressThatIsHandedBetweenListsLosesNothing(w *world) {
 		w.net.Sleep(now.Sub(w.net.Now()))
 		f.passes()
 	}
+}
+
+func aListedEndIsBilledAndLimitedAsTheOutside(w *world) {
+	a, caller := w.boot(red, w.h1, servers), outsider(w.h1, stranger)
+	w.enforce(red, append(w.put(office, stranger.Network(24)), add(servers, from(office, dns)))...)
+	f := w.flow(caller, a, dns)
+	received, _ := w.flood(f.out, 100)
+	sent, _ := w.flood(f.back, 108)
+	w.net.Settle()
+	if got, want := w.reading(w.h1, a).Traffic, (vm.Traffic{vm.ReceivedOutside: uint64(received * 100), vm.SentOutside: uint64(sent * 108)}); got != want {
+		w.t.Errorf("the traffic is %v, want %v", got, want)
+	}
+	w.must(w.h1.Limit(a.ID, trickle))
+	w.isHeld(f.out, 1200)
+	w.isHeld(f.back, 1200)
 }
 
 func aListFollowsALiveMove(w *world) {
