@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -19,7 +20,7 @@ type staged struct {
 	lists ruleLists
 }
 
-type ruleLists map[layout.Key]*ruleList
+type ruleLists []ruleList
 
 // Stage builds an edit's trees, and holds up updates only to copy the rules that it starts from.
 func (t *Tables) Stage(e policy.Edit) {
@@ -59,30 +60,41 @@ func (t *tenant) trees(ops []byte) ruleLists {
 	return lists
 }
 
-func listsOf(ops []byte) ruleLists {
-	lists := ruleLists{}
+// listsOf gathers the edits of each list by sorting. A swap of an address list touches a shelf for nearly every entry, which a map would make costly.
+func listsOf(ops []byte) (lists ruleLists) {
+	var edits []ruleEdit
+	var order []uint64 // each edit's key, and below that its place
+	note := func(k layout.Key, e ruleEdit) {
+		order, edits = append(order, uint64(k)<<layout.CellBits|uint64(len(edits))), append(edits, e)
+	}
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		switch op := &d.Op; op.Kind {
 		case policy.PutVM, policy.DeleteVM, policy.Renamed:
 		case policy.AddEntries, policy.RemoveEntries:
+			order, edits = slices.Grow(order, op.Entries.Len()), slices.Grow(edits, op.Entries.Len())
 			for entry := range op.Entries.All {
-				lists.of(layout.EntryShelf(entry.Shelf())).note(d.Version, op.Kind, entryBox(op.Group, entry))
+				note(layout.EntryShelf(entry.Shelf()), newRuleEdit(d.Version, op.Kind, entryBox(op.Group, entry)))
 			}
 		default:
-			lists.of(treeOf(op)).note(d.Version, op.Kind, ruleBox(&op.Rule))
+			note(treeOf(op), newRuleEdit(d.Version, op.Kind, ruleBox(&op.Rule)))
 		}
 	}
-	return lists
-}
-
-func (lists ruleLists) of(k layout.Key) *ruleList {
-	l := lists[k]
-	if l == nil {
-		l = new(ruleList)
-		lists[k] = l
+	slices.Sort(order)
+	keys := 0
+	for i := range order {
+		if i == 0 || order[i]>>layout.CellBits != order[i-1]>>layout.CellBits {
+			keys++
+		}
 	}
-	return l
+	lists, sorted := make(ruleLists, 0, keys), make([]*ruleEdit, len(order))
+	for i, place := range order {
+		if k := layout.Key(place >> layout.CellBits); i == 0 || k != lists[len(lists)-1].key {
+			lists = append(lists, ruleList{key: k, edits: sorted[i:i]})
+		}
+		lists[len(lists)-1].note(&edits[place&(1<<layout.CellBits-1)])
+	}
+	return lists
 }
 
 func treeOf(op *policy.Op) layout.Key {
@@ -95,10 +107,22 @@ func treeOf(op *policy.Op) layout.Key {
 	return layout.IngressKey | layout.Key(op.Group)
 }
 
+// carve returns an empty slice with room for n, from memory that it allocates for several of the lists that are left.
+func carve[T any](free *[]T, n, left int) (room []T) {
+	if len(*free) < n {
+		*free = make([]T, max(n, min(n*left, 1024)))
+	}
+	room, *free = (*free)[:0:n], (*free)[n:]
+	return room
+}
+
 // start gives each list the rules that it has now.
 func (lists ruleLists) start(s *store) {
-	for k, l := range lists {
-		l.boxes = s.boxes(k)
+	var free []layout.Box
+	for i := range lists {
+		l := &lists[i]
+		root := s.find(l.key)
+		l.boxes = s.appendBoxes(carve(&free, s.treeCells(root)+l.adds, len(lists)-i), root)
 	}
 }
 
@@ -107,8 +131,12 @@ const longList = 256
 
 func (lists ruleLists) build(floor id.Version) {
 	var building sync.WaitGroup
-	for _, l := range lists {
-		if len(l.boxes)+l.adds >= longList && len(lists) > 1 {
+	var free []layout.Cell
+	for i := range lists {
+		l := &lists[i]
+		n := len(l.boxes) + l.adds
+		l.tree = carve(&free, treeSize(n)+min(n/2, fanout), len(lists)-i)
+		if n >= longList && len(lists) > 1 {
 			building.Go(func() { l.build(floor) })
 		} else {
 			l.build(floor)

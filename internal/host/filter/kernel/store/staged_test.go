@@ -57,13 +57,14 @@ func TestAStagedEditIsUsedOnlyAsItsTenantsNext(t *testing.T) {
 	apply := func(ops []byte) {
 		head++
 		must(t, h.Apply(&policy.Update{Epoch: 1, From: head - 1, To: head, Edits: []policy.Edit{{Tenant: staging, Ops: ops}, {Tenant: plain, Ops: ops}}}))
-		if got, want := tenants[staging].boxes(layout.IngressKey|1), tenants[plain].boxes(layout.IngressKey|1); !slices.Equal(got, want) {
+		rules := func(t *tenant) []layout.Box { return t.appendBoxes(nil, t.find(layout.IngressKey|1)) }
+		if got, want := rules(tenants[staging]), rules(tenants[plain]); !slices.Equal(got, want) {
 			t.Fatalf("at version %d there are %d rules, want %d", head, len(got), len(want))
 		}
 	}
 
 	h.Stage(policy.Edit{Tenant: staging, Ops: rules(1, 2000)})
-	built := tenants[staging].staged.lists[layout.IngressKey|1].tree
+	built := tenants[staging].staged.lists[0].tree
 	apply(rules(1, 2000))
 	if bpf.As[layout.Record](&built[0]).Update == 0 {
 		t.Error("the tree was built again within the update")

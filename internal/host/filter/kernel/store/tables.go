@@ -281,9 +281,9 @@ func (t *Tables) setNetwork(n *policy.Network) error {
 	}
 	atomic.StoreUint32(&t.state.MTU, uint32(n.GuestMTU()))
 	s, others := t.fleet, n.Secrets.Others
-	return errors.Join(s.put(layout.PoolsKey, newTree(pools, 0)), s.put(layout.ReservedKey, newTree(reserved, 0)),
-		s.put(layout.FloatingPoolsKey, newTree(floating, 0)), s.setFact(layout.KnownNATKey, uint64(n.KnownNAT)),
-		s.put(layout.ClosedKey, newTree(closed, 0)), s.put(layout.ResolversKey, newTree(resolvers, 0)),
+	return errors.Join(s.put(layout.PoolsKey, appendWindow(nil, pools, 0)), s.put(layout.ReservedKey, appendWindow(nil, reserved, 0)),
+		s.put(layout.FloatingPoolsKey, appendWindow(nil, floating, 0)), s.setFact(layout.KnownNATKey, uint64(n.KnownNAT)),
+		s.put(layout.ClosedKey, appendWindow(nil, closed, 0)), s.put(layout.ResolversKey, appendWindow(nil, resolvers, 0)),
 		s.setFact(layout.SecretsKey, 1, uint64(n.Secrets.Send), uint64(others[0]), uint64(others[1]), uint64(others[2])))
 }
 

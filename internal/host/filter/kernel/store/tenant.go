@@ -99,9 +99,9 @@ func (t *tenant) putTrees(lists ruleLists) error {
 		cells += len(l.tree)
 	}
 	err := t.reserve(len(lists), cells) // so that the store moves once at most
-	for k, l := range lists {
+	for _, l := range lists {
 		if err == nil {
-			err = t.put(k, l.tree)
+			err = t.put(l.key, l.tree)
 		}
 	}
 	return err

@@ -52,26 +52,30 @@ func entryBox(list id.Group, entry policy.Prefix) layout.Box {
 	return b
 }
 
-// boxes returns what a tree holds.
-func (s *store) boxes(k layout.Key) (boxes []layout.Box) {
-	if root := s.find(k); root != 0 {
-		boxes = make([]layout.Box, 0, at[layout.Node](s, root).Cells+1)
-		for n := root; n < root+at[layout.Node](s, root).Cells; n++ {
-			if n := at[layout.Node](s, n); n.Cells == 1 {
-				boxes = append(boxes, n.Box)
-			}
+// treeCells and appendBoxes take a tree's root, or zero for none.
+func (s *store) treeCells(root uint32) int {
+	if root == 0 {
+		return 0
+	}
+	return int(at[layout.Node](s, root).Cells)
+}
+
+func (s *store) appendBoxes(boxes []layout.Box, root uint32) []layout.Box {
+	for i := range uint32(s.treeCells(root)) {
+		if n := at[layout.Node](s, root+i); n.Cells == 1 {
+			boxes = append(boxes, n.Box)
 		}
 	}
 	return boxes
 }
 
-// newTree holds those of the boxes that are within the window.
-func newTree(boxes []layout.Box, floor id.Version) []layout.Cell {
+// appendWindow appends a tree of those of the boxes that are within the window.
+func appendWindow(cells []layout.Cell, boxes []layout.Box, floor id.Version) []layout.Cell {
 	boxes = slices.DeleteFunc(boxes, func(b layout.Box) bool { return b.To <= max(b.From, floor) })
 	if len(boxes) == 0 {
-		boxes = []layout.Box{{}} // which no version is within
+		boxes = append(boxes, layout.Box{}) // which no version is within
 	}
-	return appendTree(make([]layout.Cell, 0, treeSize(len(boxes))+fanout), boxes)
+	return appendTree(cells, boxes)
 }
 
 // divide parts boxes by when they end, latest first, so that a search of one version passes over the others, and can go on
@@ -130,8 +134,9 @@ func appendTree(cells []layout.Cell, boxes []layout.Box) []layout.Cell {
 
 // ruleList is a tree's rules, and what an update does to them.
 type ruleList struct {
+	key   layout.Key
 	boxes []layout.Box
-	edits []ruleEdit
+	edits []*ruleEdit
 	adds  int
 	tree  []layout.Cell // the result
 }
@@ -142,7 +147,7 @@ type ruleEdit struct {
 	kind    policy.OpKind
 }
 
-func (l *ruleList) note(v id.Version, kind policy.OpKind, rule layout.Box) {
+func newRuleEdit(v id.Version, kind policy.OpKind, rule layout.Box) ruleEdit {
 	switch kind {
 	case policy.AddBlock: // It counts for the whole window.
 		kind, v = policy.AddRule, 0
@@ -151,14 +156,18 @@ func (l *ruleList) note(v id.Version, kind policy.OpKind, rule layout.Box) {
 	case policy.RemoveBlock, policy.RemoveEntries:
 		kind = policy.RemoveRule
 	}
-	l.edits = append(l.edits, ruleEdit{rule, v, kind})
-	if kind == policy.AddRule {
+	return ruleEdit{rule, v, kind}
+}
+
+func (l *ruleList) note(e *ruleEdit) {
+	l.edits = append(l.edits, e)
+	if e.kind == policy.AddRule {
 		l.adds++
 	}
 }
 
 func (l *ruleList) build(floor id.Version) {
-	boxes := slices.Grow(l.boxes, l.adds)
+	boxes := l.boxes
 	live := make(map[layout.Box]int, len(boxes)+l.adds) // the place of each rule that has not ended, by its ruleBox
 	for i, b := range boxes {
 		b.From = 0
@@ -175,12 +184,12 @@ func (l *ruleList) build(floor id.Version) {
 			clear(live)
 		case e.kind == policy.AddRule && !lives:
 			live[e.rule] = len(boxes)
-			e.rule.From = e.version
 			boxes = append(boxes, e.rule)
+			boxes[len(boxes)-1].From = e.version
 		case e.kind == policy.RemoveRule && lives:
 			boxes[i].To = e.version
 			delete(live, e.rule)
 		}
 	}
-	l.tree = newTree(boxes, floor)
+	l.tree = appendWindow(l.tree, boxes, floor)
 }
