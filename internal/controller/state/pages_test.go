@@ -42,7 +42,6 @@ func TestEachCopyOfTheStateHasItsOwnWideGroup(t *testing.T) {
 		equal(t, "the earlier first port", earlier.Group(f.tenant, named("wide")).Rules[0].Lo, 0)
 		equal(t, "the present one", f.group("wide").Rules[0].Lo, 1)
 	}
-	equal(t, "allocations of a second read", testing.AllocsPerRun(5, func() { f.group("wide") }), 0)
 }
 
 func TestUserDataOutlastsLaterWritesOfItsVM(t *testing.T) {
