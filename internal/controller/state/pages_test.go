@@ -40,7 +40,7 @@ func TestEachCopyOfTheStateHasItsOwnWideGroup(t *testing.T) {
 	f.change(removeRule("wide", manyRules(1)[0]), addRule("wide", tcp(9999, "default")))
 	for range 2 {
 		equal(t, "the earlier first port", earlier.Group(f.tenant, named("wide")).Rules[0].Lo, 0)
-		equal(t, "the present one", f.group("wide").Rules[0].Lo, 1)
+		equal(t, "the present first port", f.group("wide").Rules[0].Lo, 1)
 	}
 }
 
