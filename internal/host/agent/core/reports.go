@@ -16,6 +16,8 @@ type reports struct {
 	open []report
 	// failures counts the reports in a row that went unanswered, but only once for those that were open together.
 	failures int
+	// took is how long the last answer took.
+	took time.Duration
 	// stamped is the latest time that a status or a report was given.
 	stamped int64
 	// darkSince is the end of the lease for which reports last had to wait.
@@ -112,8 +114,8 @@ func (c *Core) sendReport(now time.Time, statuses []*status) {
 			m.Snapshots = append(m.Snapshots, s.other.snapshot)
 		}
 	}
-	// The answer waits for the log, as a grant does. To ask again sooner would only put a copy behind the first.
-	wait := timing.Backoff(max(timing.Retry, 2*c.holder.Took()), r.failures, timing.Renew)
+	// The answer waits for the log. To ask again sooner would only put a copy behind the first.
+	wait := timing.Backoff(max(timing.Retry, 2*r.took), r.failures, timing.Renew)
 	r.open = append(r.open, report{m.At, statuses, r.failures, now.Add(wait)})
 	// Renewals find a replica and a way that answer, so every other try goes as they last did.
 	replica, relay := c.replica, c.route.witness
@@ -124,8 +126,11 @@ func (c *Core) sendReport(now time.Time, statuses []*status) {
 }
 
 // shown takes the answer to a report.
-func (c *Core) shown(answered wire.ReportID) {
+func (c *Core) shown(now time.Time, answered wire.ReportID) {
 	r := &c.reports
+	if took := now.Sub(time.Unix(0, int64(answered))); took < timing.Renew { // also if it was given up, or none would ever be waited for long enough
+		r.took = took
+	}
 	i := slices.IndexFunc(r.open, func(open report) bool { return open.id == answered })
 	if i < 0 {
 		return

@@ -139,6 +139,20 @@ func TestReportsComeLessOftenWhileTheyGoUnanswered(t *testing.T) {
 	})
 }
 
+func TestAReportIsNotRepeatedWhileTheLogIsAsSlowAsItWas(t *testing.T) {
+	withFullHost(t, func(t *testing.T, h *fullHost) {
+		const slow = 3 * timing.Retry
+		h.settle()
+		h.reboot(1)
+		first := h.reportsAfter(0)
+		h.answer(append(h.reportsAfter(slow), first...))
+		h.reboot(2)
+		if sent := len(h.reportsAfter(0)) + len(h.reportsAfter(slow)); sent != 1 {
+			t.Errorf("it sent %d reports", sent)
+		}
+	})
+}
+
 func TestALateAnswerConfirmsNoReport(t *testing.T) {
 	withFullHost(t, func(t *testing.T, h *fullHost) {
 		h.settle()

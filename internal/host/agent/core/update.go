@@ -21,7 +21,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		return nil
 	}
 	if u.Shown != 0 {
-		c.shown(u.Shown)
+		c.shown(now, u.Shown)
 		return nil
 	}
 	if u.Shared != (wire.Key{}) && u.To > c.complete && len(u.Deferred) == 0 {
