@@ -12,6 +12,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Address lists: an outside end has groups too](decisions/address-lists.md)
 - [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
 - [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
+- [A host is sent only the VMs that changed](decisions/amendments.md)
 - [The operator's own certificate](decisions/api-certificate.md)
 - [The API and its client](decisions/api.md)
 - [What applying a change costs](decisions/apply-cost.md)
@@ -39,6 +40,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What one client can take](decisions/exhaustion.md)
 - [Rules and blocks that expire](decisions/expiry.md) (partly superseded)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
+- [Fewer trips for a change](decisions/fewer-trips.md)
 - [A host asks its peers for the controllers](decisions/finding-controllers.md)
 - [Floating addresses](decisions/floating-addresses.md) (partly superseded)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)

@@ -39,7 +39,7 @@ The leader logs only an agreed hash, so a logged check is never false, and a rep
 | Let two voters of five suffice for hosts. | It saves one crossing with five voters. But two restarted voters could then mislead hosts, and there would be two kinds of agreement. On paper. |
 | Compare the history with the replay at each start, and rewrite it. | Needless once no false record is written. |
 | Hold reads for the logged check too. | Two more crossings than before for a read among writes. It would help only if a whole majority crashed within one commit and a bug of loading then altered just those commands. Writes are held for it, since their wait is hidden. |
-| Take "enforced" from the logged floor before its results are agreed. | It would save two crossings through the leader, and one with five voters. It needs a second reckoning of what is enforced, beside the state's, so it is left for the work that confirms from acknowledgements. |
+| Take "enforced" from the logged floor before its results are agreed. | It would save two crossings through the leader, and one with five voters. It needs a second reckoning of what is enforced, beside the state's, so it was [built later](fewer-trips.md). |
 
 ## Crossings
 
