@@ -60,6 +60,7 @@ type (
 	DiskSnapshot      = model.DiskSnapshot
 	DrainHost         = apply.DrainHost
 	Edit              = change.Edit
+	EditResult        = change.EditResult
 	EditDefaultBlocks = apply.EditDefaultBlocks
 	EnrolHost         = apply.EnrolHost
 	Error             = model.Error

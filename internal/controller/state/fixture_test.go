@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state/store"
-
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -73,6 +73,7 @@ func (f *fixture) run(c apply.Command) model.Result {
 	check := watchTrail(f.t, f.Live, decoded)
 	result := f.Apply(decoded)
 	check(result.Records)
+	checkResults(f.t, decoded, &result)
 	checkFrozen(f.t, &f.guard, f.Live)
 	return result
 }
@@ -291,4 +292,17 @@ func namesIn[ID id.VM | id.Group](index store.Names[ID]) (names []string) {
 		names = append(names, name)
 	}
 	return names
+}
+
+// checkResults fails if an edit has made what the table of kinds does not say of it.
+func checkResults(t testing.TB, c *apply.Command, r *model.Result) {
+	t.Helper()
+	if c.Change == nil || r.Err != nil || r.Replayed {
+		return
+	}
+	_, left := c.Change.Results(r.Made)
+	left.Tenant, left.Taken = 0, 0
+	if fingerprint.Of(left) != 0 {
+		t.Fatalf("no edit's result has %+v: see Edit.kinds", left)
+	}
 }

@@ -67,6 +67,11 @@ func InEdits(edit int, kind, field string) string {
 
 // Compile gives a change the request's edits. The function that it returns points a later refusal at the field that caused it.
 func Compile(ctx context.Context, s *frame.Server, change *state.Change, edits []client.Edit, when Condition, locate locator) (located func(error) error, _ error) {
+	from, err := compileAll(ctx, s, change, edits, when, locate)
+	return func(err error) error { return from.locate(err, locate) }, err
+}
+
+func compileAll(ctx context.Context, s *frame.Server, change *state.Change, edits []client.Edit, when Condition, locate locator) (origins, error) {
 	if len(edits) == 0 || len(edits) > state.MaxEdits {
 		return nil, frame.Fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", state.MaxEdits, len(edits))
 	}
@@ -74,7 +79,7 @@ func Compile(ctx context.Context, s *frame.Server, change *state.Change, edits [
 	change.Tenant = c.Tenant
 	change.Edits = make([]state.Edit, 0, len(edits))
 	comp := compile.Compiler{Host: func(ref client.HostID) (id.Host, error) { return hostForPlacement(ctx, s, ref) }}
-	origins := make([]origin, 0, len(edits))
+	from := make(origins, 0, len(edits))
 	for i := range edits {
 		kind, err := comp.Compile(&edits[i], &change.Edits)
 		if err != nil {
@@ -83,34 +88,31 @@ func Compile(ctx context.Context, s *frame.Server, change *state.Change, edits [
 			}
 			return nil, err
 		}
-		for len(origins) < len(change.Edits) {
-			when.put(&change.Edits[len(origins)])
-			origins = append(origins, origin{i, kind})
+		for len(from) < len(change.Edits) {
+			when.put(&change.Edits[len(from)])
+			from = append(from, origin{i, kind})
 		}
 	}
-	return func(err error) error {
-		e, ok := errors.AsType[*state.Error](err)
-		if !ok || e.Edit == 0 {
-			return err
-		}
-		refusal, at := frame.FromState(e), origins[e.Edit-1]
-		refusal.Field = locate(at.edit, at.kind, refusal.Field)
-		return refusal
-	}, nil
+	return from, nil
 }
 
 // Change compiles edits into a change and commits it.
 func Change(ctx context.Context, s *frame.Server, w frame.Waiting, change *state.Change, edits []client.Edit, when Condition, locate locator) (*frame.Reply[client.Change], error) {
-	located, err := Compile(ctx, s, change, edits, when, locate)
+	from, err := compileAll(ctx, s, change, edits, when, locate)
 	if err != nil {
 		return nil, err
 	}
 	c := frame.CallerOf(ctx)
 	s.MarkUnseen(change)
 	out, err := s.Commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (frame.Goal, []client.EditResult) {
-		return outcome(s.Calendar(), c.Tenant, edits, r.Made)
+		ofEach, _ := change.Results(r.Made)
+		results := make([]client.EditResult, len(edits))
+		for i := range ofEach {
+			show(s.Calendar(), &ofEach[i], &results[from[i].edit])
+		}
+		return frame.Goal{Tenant: c.Tenant}, results
 	})
-	return out, located(err)
+	return out, from.locate(err, locate)
 }
 
 // origin is the request's edit that a compiled edit came from.
@@ -119,33 +121,43 @@ type origin struct {
 	kind string
 }
 
-// outcome deals out what a change made among its edits.
-func outcome(cal state.Calendar, tenant id.Tenant, edits []client.Edit, made state.Made) (frame.Goal, []client.EditResult) {
-	results := make([]client.EditResult, len(edits))
-	for i := range edits {
-		e, r := &edits[i], &results[i]
-		switch {
-		case e.CreateGroup != nil:
-			r.Group, made.Groups = client.GroupID(made.Groups[0].String()), made.Groups[1:]
-		case e.AddRule != nil:
-			r.Rule, made.Rules = client.RuleID(made.Rules[0].String()), made.Rules[1:]
-		case e.AddBlocks != nil, e.RemoveBlocks != nil, e.SetBlocks != nil:
-			n := made.Blocks[0]
-			r.Blocks, made.Blocks = client.BlockCounts{Added: n.Added, Removed: n.Removed, Outlasting: n.Outlasting}, made.Blocks[1:]
-		case e.PutAddressList != nil:
-			r.Entries, made.Lists = &client.EntryCounts{Added: made.Lists[0].Added, Removed: made.Lists[0].Removed}, made.Lists[1:]
-		case e.CreateVM != nil:
-			r.VM, made.VMs = client.VMID(made.VMs[0].String()), made.VMs[1:]
-			r.Address, made.Addrs = made.Addrs[0].String(), made.Addrs[1:]
-		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.ResetDisk != "", e.MoveVM != nil, e.RescueVM != nil, e.UnrescueVM != "",
-			e.Quarantine != nil && e.Quarantine.VM != "", e.LiftQuarantine != nil && e.LiftQuarantine.VM != "":
-			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
-		case e.TakeAddress != nil:
-			r.Address, made.Floating = made.Floating[0].String(), made.Floating[1:]
-			r.Taken = cal.Date(made.Taken).Time()
-		}
+// origins has one for each compiled edit.
+type origins []origin
+
+// locate points a refusal at the field of the request that caused it.
+func (from origins) locate(err error, locate locator) error {
+	e, ok := errors.AsType[*state.Error](err)
+	if !ok || e.Edit == 0 {
+		return err
 	}
-	return frame.Goal{Tenant: tenant}, results
+	refusal, at := frame.FromState(e), from[e.Edit-1]
+	refusal.Field = locate(at.edit, at.kind, refusal.Field)
+	return refusal
+}
+
+// show adds a compiled edit's result to that of the request's edit, which creates at most one VM.
+func show(cal state.Calendar, r *state.EditResult, to *client.EditResult) {
+	if r.Group != 0 {
+		to.Group = client.GroupID(r.Group.String())
+	}
+	if r.Rule != 0 {
+		to.Rule = client.RuleID(r.Rule.String())
+	}
+	if len(r.VMs) > 0 {
+		to.VM = client.VMID(r.VMs[0].String())
+	}
+	if len(r.Addrs) > 0 {
+		to.Address = r.Addrs[0].String()
+	}
+	if r.Floating != 0 {
+		to.Address, to.Taken = r.Floating.String(), cal.Date(r.Taken).Time()
+	}
+	if n := r.Blocks; n != (state.BlockCounts{}) {
+		to.Blocks = client.BlockCounts{Added: n.Added, Removed: n.Removed, Outlasting: n.Outlasting}
+	}
+	if r.List != nil {
+		to.Entries = &client.EntryCounts{Added: r.List.Added, Removed: r.List.Removed}
+	}
 }
 
 // hostForPlacement refuses a tenant before the look-up, which would tell it which hosts exist.

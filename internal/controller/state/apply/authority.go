@@ -17,11 +17,7 @@ func permits(t *model.Token, c *Command) *model.Error {
 		return model.Refuse(model.CodeForbidden, "", "this token is limited to some groups, and can only edit those and their VMs")
 	}
 	for i := range c.Change.Edits {
-		e := &c.Change.Edits[i]
-		if model.CountTrue(e.UpdateGroup != nil, e.AddRule != nil, e.RemoveRule != nil, e.SetRules != nil, e.PutRuleSet != nil, e.DeleteRuleSet != nil,
-			e.AddMember != nil, e.RemoveMember != nil,
-			e.CreateVM != nil, e.UpdateVM != nil, e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.DeleteVM != nil,
-			e.RescueVM != nil, e.UnrescueVM != nil, e.ResetDisk != nil, e.ImportDisk != nil) == 0 {
+		if !c.Change.Edits[i].InScope() {
 			return &model.Error{Code: model.CodeForbidden, Edit: i + 1, Message: "this token is limited to some groups, and can only edit their rules and their VMs"}
 		}
 	}

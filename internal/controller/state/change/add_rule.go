@@ -22,6 +22,7 @@ func (a *AddRule) check() *model.Error {
 }
 
 func (a *AddRule) weigh(s *scale) {
+	s.opensGroup(a.Group, false)
 	s.Asks = true
 	if s.state == nil {
 		s.Grants = true

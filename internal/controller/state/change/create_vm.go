@@ -51,6 +51,7 @@ func (c *CreateVM) check() *model.Error {
 }
 
 func (c *CreateVM) weigh(s *scale) {
+	s.carries(c.Groups...)
 	s.Grants = true
 	s.NewVMs += max(c.Count, 1)
 	s.list(min(max(c.Count, 1), model.MaxVMsPerChange) - 1)

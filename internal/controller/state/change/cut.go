@@ -19,6 +19,7 @@ func (c *Cut) check() *model.Error {
 }
 
 func (c *Cut) weigh(s *scale) {
+	s.carriesGroupsOf(c.VM)
 	s.Revokes = true
 	if c.VM == nil {
 		s.altersAllRules()

@@ -9,7 +9,8 @@ func (ref *deleteGroupEdit) check() *model.Error {
 	return model.GroupRef(*ref).Check("group")
 }
 
-func (*deleteGroupEdit) weigh(s *scale) {
+func (ref *deleteGroupEdit) weigh(s *scale) {
+	s.opensGroup(model.GroupRef(*ref), false)
 	s.Revokes = true
 	s.emptiesGroup()
 }

@@ -9,7 +9,8 @@ func (ref *deleteVMEdit) check() *model.Error {
 	return (*model.VMRef)(ref).Check()
 }
 
-func (*deleteVMEdit) weigh(s *scale) {
+func (ref *deleteVMEdit) weigh(s *scale) {
+	s.carriesGroupsOf((*model.VMRef)(ref))
 	s.Revokes = true
 }
 

@@ -86,45 +86,75 @@ type editKind interface {
 	apply(*Editor) *model.Error
 }
 
+// traits are what the rest of the state must know of a kind of edit.
+type traits uint16
+
+const (
+	inScope  traits = 1 << iota // a token that is limited to some groups may make it
+	forcible                    // it may have Force
+
+	// At most one of these says what it adds to Made, and so what its EditResult has.
+	newGroup
+	newRule
+	newVMs
+	handledVM
+	newFloating
+	blockCounts
+	listCounts
+)
+
+// ofVM is for a kind that is of a VM or of the whole tenant.
+func ofVM(is bool) traits {
+	if is {
+		return handledVM
+	}
+	return 0
+}
+
+// kinds is the one table of the kinds of edit.
+func (e *Edit) kinds() (k kindsSet) {
+	k.offer(e.CreateGroup != nil, e.CreateGroup, newGroup)
+	k.offer(e.UpdateGroup != nil, e.UpdateGroup, inScope)
+	k.offer(e.DeleteGroup != nil, (*deleteGroupEdit)(e.DeleteGroup), 0)
+	k.offer(e.AddRule != nil, e.AddRule, inScope|newRule)
+	k.offer(e.RemoveRule != nil, e.RemoveRule, inScope)
+	k.offer(e.SetRules != nil, e.SetRules, inScope)
+	k.offer(e.PutRuleSet != nil, e.PutRuleSet, inScope)
+	k.offer(e.DeleteRuleSet != nil, e.DeleteRuleSet, inScope)
+	k.offer(e.AddMember != nil, (*addMemberEdit)(e.AddMember), inScope)
+	k.offer(e.RemoveMember != nil, (*removeMemberEdit)(e.RemoveMember), inScope)
+	k.offer(e.CreateVM != nil, e.CreateVM, inScope|newVMs)
+	k.offer(e.UpdateVM != nil, e.UpdateVM, inScope)
+	k.offer(e.StartVM != nil, (*startVMEdit)(e.StartVM), inScope|handledVM)
+	k.offer(e.StopVM != nil, (*stopVMEdit)(e.StopVM), inScope|forcible|handledVM)
+	k.offer(e.RebootVM != nil, (*rebootVMEdit)(e.RebootVM), inScope|forcible|handledVM)
+	k.offer(e.RescueVM != nil, e.RescueVM, inScope|forcible|handledVM)
+	k.offer(e.UnrescueVM != nil, (*unrescueVMEdit)(e.UnrescueVM), inScope|forcible|handledVM)
+	k.offer(e.MoveVM != nil, e.MoveVM, handledVM)
+	k.offer(e.LimitVM != nil, e.LimitVM, 0)
+	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM), inScope)
+	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk), inScope|handledVM)
+	k.offer(e.ImportDisk != nil, e.ImportDisk, inScope|handledVM)
+	k.offer(e.AddBlocks != nil, addBlocksEdit{e.AddBlocks}, blockCounts)
+	k.offer(e.RemoveBlocks != nil, removeBlocksEdit{e.RemoveBlocks}, blockCounts)
+	k.offer(e.SetBlocks != nil, setBlocksEdit{e.SetBlocks}, blockCounts)
+	k.offer(e.PutList != nil, e.PutList, listCounts)
+	k.offer(e.DeleteList != nil, e.DeleteList, 0)
+	k.offer(e.Cut != nil, e.Cut, ofVM(e.Cut != nil && e.Cut.VM != nil))
+	k.offer(e.Lift != nil, e.Lift, ofVM(e.Lift != nil && e.Lift.VM != nil))
+	k.offer(e.SuspendTenant != nil, e.SuspendTenant, forcible)
+	k.offer(e.ResumeTenant != nil, e.ResumeTenant, 0)
+	k.offer(e.Take != nil, e.Take, newFloating)
+	k.offer(e.Attach != nil, e.Attach, 0)
+	k.offer(e.Detach != nil, (*detachEdit)(e.Detach), 0)
+	k.offer(e.Release != nil, (*releaseEdit)(e.Release), 0)
+	return k
+}
+
 // kind returns the one thing that the edit does.
 func (e *Edit) kind() (editKind, *model.Error) {
-	var k kindsSet
-	k.offer(e.CreateGroup != nil, e.CreateGroup)
-	k.offer(e.UpdateGroup != nil, e.UpdateGroup)
-	k.offer(e.DeleteGroup != nil, (*deleteGroupEdit)(e.DeleteGroup))
-	k.offer(e.AddRule != nil, e.AddRule)
-	k.offer(e.RemoveRule != nil, e.RemoveRule)
-	k.offer(e.SetRules != nil, e.SetRules)
-	k.offer(e.PutRuleSet != nil, e.PutRuleSet)
-	k.offer(e.DeleteRuleSet != nil, e.DeleteRuleSet)
-	k.offer(e.AddMember != nil, (*addMemberEdit)(e.AddMember))
-	k.offer(e.RemoveMember != nil, (*removeMemberEdit)(e.RemoveMember))
-	k.offer(e.CreateVM != nil, e.CreateVM)
-	k.offer(e.UpdateVM != nil, e.UpdateVM)
-	k.offer(e.StartVM != nil, (*startVMEdit)(e.StartVM))
-	k.offer(e.StopVM != nil, (*stopVMEdit)(e.StopVM))
-	k.offer(e.RebootVM != nil, (*rebootVMEdit)(e.RebootVM))
-	k.offer(e.RescueVM != nil, e.RescueVM)
-	k.offer(e.UnrescueVM != nil, (*unrescueVMEdit)(e.UnrescueVM))
-	k.offer(e.MoveVM != nil, e.MoveVM)
-	k.offer(e.LimitVM != nil, e.LimitVM)
-	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM))
-	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk))
-	k.offer(e.ImportDisk != nil, e.ImportDisk)
-	k.offer(e.AddBlocks != nil, addBlocksEdit{e.AddBlocks})
-	k.offer(e.RemoveBlocks != nil, removeBlocksEdit{e.RemoveBlocks})
-	k.offer(e.SetBlocks != nil, setBlocksEdit{e.SetBlocks})
-	k.offer(e.PutList != nil, e.PutList)
-	k.offer(e.DeleteList != nil, e.DeleteList)
-	k.offer(e.Cut != nil, e.Cut)
-	k.offer(e.Lift != nil, e.Lift)
-	k.offer(e.SuspendTenant != nil, e.SuspendTenant)
-	k.offer(e.ResumeTenant != nil, e.ResumeTenant)
-	k.offer(e.Take != nil, e.Take)
-	k.offer(e.Attach != nil, e.Attach)
-	k.offer(e.Detach != nil, (*detachEdit)(e.Detach))
-	k.offer(e.Release != nil, (*releaseEdit)(e.Release))
-	if e.Force && e.SuspendTenant == nil && e.StopVM == nil && e.RebootVM == nil && e.RescueVM == nil && e.UnrescueVM == nil {
+	k := e.kinds()
+	if e.Force && k.traits&forcible == 0 {
 		return nil, model.Refuse(model.CodeInvalid, "force", "only a stop or a reboot can be forced")
 	}
 	if k.count != 1 {
@@ -134,16 +164,21 @@ func (e *Edit) kind() (editKind, *model.Error) {
 }
 
 type kindsSet struct {
-	last  editKind
-	count int
+	last   editKind
+	traits traits
+	count  int
 }
 
-func (k *kindsSet) offer(isSet bool, kind editKind) {
+func (k *kindsSet) offer(isSet bool, kind editKind, t traits) {
 	if isSet {
-		k.last, k.count = kind, k.count+1
+		k.last, k.traits, k.count = kind, k.traits|t, k.count+1
 	}
 }
 
+// InScope reports whether a token that is limited to some groups may make this kind of edit. The change's effect is judged too.
+func (e *Edit) InScope() bool { return e.kinds().traits&inScope != 0 }
+
+// Check makes the checks that need no state.
 func (e *Edit) Check() *model.Error {
 	kind, err := e.kind()
 	if err != nil {

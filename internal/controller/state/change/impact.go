@@ -93,10 +93,6 @@ func (s *scale) weigh() {
 		}
 		s.scoped = false
 		kind.weigh(s)
-		if s.state != nil {
-			s.opensGroup(kind)
-			s.carriesRules(kind)
-		}
 		if !s.scoped {
 			s.Hosts = s.Reach
 		}

@@ -17,6 +17,7 @@ func (l *Lift) check() *model.Error {
 }
 
 func (l *Lift) weigh(s *scale) {
+	s.carriesGroupsOf(l.VM)
 	s.grant()
 	if l.VM == nil {
 		s.altersAllRules()

@@ -31,6 +31,7 @@ func (m *addMemberEdit) check() *model.Error           { return (*Member)(m).che
 func (m *addMemberEdit) apply(ed *Editor) *model.Error { return ed.setMember((*Member)(m), true) }
 
 func (m *addMemberEdit) weigh(s *scale) {
+	s.carries(m.Group)
 	s.grant()
 	s.editsMember(m.Group)
 }
@@ -39,6 +40,7 @@ func (m *removeMemberEdit) check() *model.Error           { return (*Member)(m).
 func (m *removeMemberEdit) apply(ed *Editor) *model.Error { return ed.setMember((*Member)(m), false) }
 
 func (m *removeMemberEdit) weigh(s *scale) {
+	s.carries(m.Group)
 	s.Revokes = true
 	s.editsMember(m.Group)
 }

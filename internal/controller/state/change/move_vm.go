@@ -24,7 +24,8 @@ func (m *MoveVM) check() *model.Error {
 	return m.VM.Check()
 }
 
-func (*MoveVM) weigh(s *scale) {
+func (m *MoveVM) weigh(s *scale) {
+	s.carriesGroupsOf(&m.VM)
 	s.Revokes = true
 	s.grant()
 }

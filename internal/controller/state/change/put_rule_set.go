@@ -20,6 +20,7 @@ func (put *PutRuleSet) check() *model.Error {
 }
 
 func (put *PutRuleSet) weigh(s *scale) {
+	s.opensGroup(put.Group, true)
 	set, _ := cleanRuleSetID(put.Set)
 	s.replaces(put.Group, put.Rules, &set)
 }

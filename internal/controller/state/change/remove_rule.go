@@ -22,6 +22,7 @@ func (rm *RemoveRule) check() *model.Error {
 }
 
 func (rm *RemoveRule) weigh(s *scale) {
+	s.opensGroup(rm.Group, false)
 	s.Revokes = true
 	if s.state == nil {
 		return

@@ -20,6 +20,7 @@ func (set *SetRules) check() *model.Error {
 }
 
 func (set *SetRules) weigh(s *scale) {
+	s.opensGroup(set.Group, true)
 	s.replaces(set.Group, set.Rules, nil)
 }
 

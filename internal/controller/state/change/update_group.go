@@ -19,6 +19,7 @@ func (u *UpdateGroup) check() *model.Error {
 }
 
 func (u *UpdateGroup) weigh(s *scale) {
+	s.opensGroup(u.Group, false)
 	if u.Name != nil && s.state != nil {
 		s.renames(cmp.Or(s.state.Group(s.change.Tenant, u.Group), &noGroup).Name, *u.Name)
 	}

@@ -56,6 +56,8 @@ func (u *UpdateVM) weigh(s *scale) {
 	if u.Groups == nil {
 		return
 	}
+	s.carries(*u.Groups...)
+	s.carriesGroupsOf(&u.VM)
 	s.Revokes, s.Asks = true, s.Asks || len(*u.Groups) > 0
 	if s.state == nil || !hasGroups(s.state, s.change.Tenant, u) {
 		s.Grants = true
