@@ -63,8 +63,8 @@ func TestEveryEncodedTypeKeepsEveryField(t *testing.T) {
 		some []string
 	}{
 		"cbor": {cbor.Marshal, cbor.Unmarshal, []string{
-			"state.Host", "state.part", "state.Record", "rollout.storedLedger", "consensus.hello", "core.record", "replica.message", "wire.Profile",
-			"agent.memo", "usage.handover", "repository.Manifest",
+			"model.Host", "save.part", "model.Record", "rollout.storedLedger", "consensus.hello", "core.record", "replica.message", "wire.Profile",
+			"core.memo", "usage.handover", "repository.Manifest",
 		}},
 		"json": {json.Marshal, json.Unmarshal, []string{"backup.manifest", "qemu.record", "client.VM"}},
 	} {
