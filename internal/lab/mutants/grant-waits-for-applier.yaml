@@ -2,7 +2,7 @@ about: A grant leaves only once the leader has applied all that was committed.
 tests:
   - package: internal/lab/sim
     run: TestNoBacklogCostsALeaseOrBreedsRequests/of_the_appliers
-    says: Progress once healed
+    says: only from the witnesses
 edits:
   - file: internal/controller/consensus/memory/memory.go
     old: |

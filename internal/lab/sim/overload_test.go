@@ -123,6 +123,9 @@ func TestNoBacklogCostsALeaseOrBreedsRequests(t *testing.T) {
 				if first > 2*calm || later > 1.25*calm {
 					w.fail(Progress, "requests a second went from %.0f to %.0f, and then %.0f", calm, first, later)
 				}
+				if slices.ContainsFunc(w.hosts, func(h *host) bool { return w.now.Sub(h.renewedAt) > timing.Off }) {
+					w.fail(Progress, "a host has its lease only from the witnesses")
+				}
 				all(capacity{})(w)
 				for _, h := range w.hosts {
 					h.readTime = 0

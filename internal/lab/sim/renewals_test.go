@@ -147,6 +147,7 @@ func TestAHostIsNotBlamedForAPullThatTheLeaderHoldsUp(t *testing.T) {
 		w.barrier()
 		w.pass(timing.Retry)
 		w.stallApplier(w.leader(), 3*timing.Lease)
+		w.send(w.tenants[0], bulk(w.tenants[0], 1, true))
 		w.newMeter().rate(4 * timing.Lease)
 		w.expectNoFence()
 	})
