@@ -6,17 +6,14 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/go-json-experiment/json"
-	jsonv1 "github.com/go-json-experiment/json/v1"
-
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/encoded"
 )
 
 // marshal fails only if the client has gone or its answer was refused, and huma would panic at that.
 func marshal(w io.Writer, v any) error {
 	var text pieces
-	if json.MarshalWrite(&text, v, jsonv1.DefaultOptionsV1()) == nil {
-		_, _ = text.Write([]byte{'\n'})
+	if encoded.Write(&text, v) == nil {
 		out := w.(*answer)
 		out.caller.Rules.release()
 		// After a failed write, HTTP/2 may still be sending those bytes, so no other answer may have them.
