@@ -92,6 +92,26 @@ func (c *Client) findOthers() {
 	all.Wait()
 }
 
+// send keeps revocations out of the connections in which other calls may queue. A program
+// that makes one call at a time has no such queue, and is spared a second handshake.
+func (c *Client) send(req *http.Request, urgent bool) (*http.Response, error) {
+	if urgent && (c.usedApart.Load() || c.others.Load() > 0 || c.parked.Load() > 0) {
+		c.usedApart.Store(true)
+		return c.apart.Do(req)
+	}
+	c.others.Add(1)
+	defer c.others.Add(-1)
+	return c.http.Do(req)
+}
+
+// urgent reports whether a call is a write that may take access away.
+func (r *call) urgent() bool { return !r.onlyReads && r.revokes() }
+
+func (r *call) quarantines() bool {
+	change, _ := r.in.(ChangeRequest)
+	return slices.ContainsFunc(change.Edits, func(e Edit) bool { return e.Quarantine != nil })
+}
+
 // revokes reports whether a call may take access away.
 func (r *call) revokes() bool {
 	switch in := r.in.(type) {

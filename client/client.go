@@ -35,7 +35,7 @@ type Config struct {
 	TLS *tls.Config
 	// Dial, if set, makes the TCP connections.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
-	// HTTPClient, if set, is used in place of TLS and Dial. No redirect is followed.
+	// HTTPClient, if set, is used in place of TLS and Dial. No redirect is followed, and revocations get no connections of their own.
 	HTTPClient *http.Client
 	// NewTransport, if set, is used in their place too, and is called for each set of connections that the client keeps apart.
 	NewTransport func() http.RoundTripper
@@ -47,8 +47,8 @@ type Config struct {
 	// NoRetryOverloaded returns a 429 to the caller instead of retrying after
 	// Retry-After. A write that is in doubt is retried all the same.
 	NoRetryOverloaded bool
-	// IgnoreHolds sends even the writes that HoldHeader says will be refused. That costs an overloaded controller
-	// up to a third of what it serves, so set it only to measure other clients' behaviour: see journal/decisions/scheduler.md.
+	// IgnoreHolds sends even the calls that HoldHeader or PaceHeader says will be refused. That costs an overloaded controller
+	// a third or more of what it serves, so set it only to measure other clients' behaviour: see journal/decisions/scheduler.md.
 	IgnoreHolds bool
 }
 
@@ -56,20 +56,25 @@ type Config struct {
 type Client struct {
 	cfg           Config
 	authorization []string
-	backingOff    *atomic.Int32 // calls with this token that wait out a 429
+	retries       *retries // of this token
 	*pool
 }
 
 // pool is what clients with different tokens share.
 type pool struct {
-	began      time.Time
-	http       *http.Client
+	began time.Time
+	http  *http.Client
+	// apart has the revocations' own connections, which controllers read first.
+	apart      *http.Client
+	others     atomic.Int32 // attempts under way on http
+	usedApart  atomic.Bool
 	endpoints  []*endpoint
 	turn       atomic.Uint64
 	scouts     chan struct{}
 	parked     atomic.Int32 // calls that wait for the scouts. Behind any, a new one does not try first.
 	backlog    backlog
 	holds      holds
+	paces      paces
 	comparing  atomic.Bool
 	comparedAt atomic.Int64 // as a time.Duration since began
 	compareGap atomic.Int64 // the least time.Duration until the next
@@ -91,6 +96,7 @@ func New(cfg Config) (*Client, error) {
 		cfg.RetryFor = 15 * time.Second
 	}
 	p := &pool{began: time.Now(), scouts: make(chan struct{}, maxScouts)}
+	p.paces.began = p.began
 	for _, text := range cfg.Endpoints {
 		base := strings.TrimRight(strings.TrimSpace(text), "/")
 		if !strings.Contains(base, "://") {
@@ -109,11 +115,13 @@ func New(cfg Config) (*Client, error) {
 	}
 	if cfg.HTTPClient != nil {
 		p.http = new(*cfg.HTTPClient)
+		p.apart = p.http
 	} else {
-		p.http = &http.Client{Transport: newTransport(cfg)}
+		p.http, p.apart = &http.Client{Transport: newTransport(cfg)}, &http.Client{Transport: newTransport(cfg)}
 	}
 	// To follow one would turn a write into a GET, whose answer could pass for the write's.
 	p.http.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	p.apart.CheckRedirect = p.http.CheckRedirect
 	return (&Client{cfg: cfg, pool: p}).WithToken(cfg.Token), nil
 }
 
@@ -148,7 +156,7 @@ func newTransport(cfg Config) http.RoundTripper {
 
 // WithToken returns a client that acts with another token over the same connections.
 func (c *Client) WithToken(token string) *Client {
-	d := &Client{cfg: c.cfg, pool: c.pool, backingOff: new(atomic.Int32)}
+	d := &Client{cfg: c.cfg, pool: c.pool, retries: new(retries)}
 	if token = strings.TrimSpace(token); token != "" {
 		d.authorization = []string{"Bearer " + token}
 	}
@@ -170,4 +178,7 @@ func (c *Client) WithNoRetryOverloaded() *Client {
 }
 
 // Close drops the idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.http.CloseIdleConnections()
+	c.apart.CloseIdleConnections()
+}

@@ -37,7 +37,7 @@ type hold struct {
 // So is one that replaces a list, since only the controller can tell whether that revokes, grants or does both.
 func (r *call) holdKey(authorization []string) (holdKey, bool) {
 	change, ok := r.in.(ChangeRequest)
-	if !ok || r.onlyReads || r.inDoubt || slices.ContainsFunc(change.Edits, func(e Edit) bool { return e.Quarantine != nil || e.replacesList() }) {
+	if !ok || r.onlyReads || r.inDoubt || r.quarantines() || slices.ContainsFunc(change.Edits, Edit.replacesList) {
 		return holdKey{}, false
 	}
 	tenant, _, _ := strings.Cut(r.path, "?")

@@ -112,6 +112,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 	var failures []*endpoint // since the last answer
 	var impostors distrust
 	var said reasons
+	var refused *Error // the last attempt's 429
 	refusals, redated := 0, false
 	patient := !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
@@ -141,10 +142,22 @@ func (c *Client) do(ctx context.Context, r call) error {
 		if to == nil || attempt > 0 || to.standing.Load() != working {
 			to = c.pick(failures)
 		}
-		r.thread.at = to
 		err := c.holds.find(&r, c.authorization)
 		if err == nil {
+			to, err = c.keepPace(ctx, &r, to)
+		}
+		r.thread.at = to
+		retry := refused != nil && !r.inDoubt
+		if err == nil && retry && !c.retries.take() {
+			err = refused
+		}
+		if err == nil {
 			err = c.attempt(ctx, to, &r, body, attempt == 0)
+			if refused = nil; err != nil && err.Code == CodeOverloaded {
+				refused = err
+			} else if retry {
+				c.retries.served()
+			}
 		}
 		tried()
 		if err != nil && err.Code == CodeUntrusted && !impostors.add(to, err, len(c.endpoints)) {
@@ -165,7 +178,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		var pause time.Duration
 		owed := false // the next attempt is made even if the time is up
 		// Each call that waits out a 429 comes back, so a caller that never slows down would multiply its own load.
-		mayRetry := patient && c.backingOff.Load() < maxBackingOff
+		mayRetry := patient && c.retries.backingOff.Load() < maxBackingOff
 		switch {
 		case err.Code == CodeUnavailable:
 			if write && !err.unsent {
@@ -229,8 +242,8 @@ func (c *Client) stayAway(ctx context.Context, pause time.Duration, after *Error
 		defer c.parked.Add(-1)
 	}
 	if after.Status == http.StatusTooManyRequests {
-		c.backingOff.Add(1)
-		defer c.backingOff.Add(-1)
+		c.retries.backingOff.Add(1)
+		defer c.retries.backingOff.Add(-1)
 	}
 	return sleep(ctx, pause)
 }
@@ -275,7 +288,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		}
 		req.Header[VersionHeader] = r.date
 	}
-	resp, err = c.http.Do(req) //nolint:bodyclose // end does
+	resp, err = c.send(req, r.urgent()) //nolint:bodyclose // end does
 	if r.key != "" && tries.Load() > 1 {
 		r.doubt()
 	}
@@ -290,6 +303,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	to.answers.Add(1)
 	if resp.StatusCode == http.StatusTooManyRequests {
 		c.overloadedUntil.Store(int64(time.Since(c.began) + c.cfg.AttemptTimeout))
+	}
+	if !c.cfg.IgnoreHolds {
+		c.paces.note(r, c.authorization, to, resp.Header)
 	}
 	// A controller with no quorum may be far behind the others, which would refuse its date.
 	if version := resp.Header[VersionHeader]; version != nil && resp.StatusCode != http.StatusServiceUnavailable {

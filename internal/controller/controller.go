@@ -260,7 +260,10 @@ func (c *controller) run(ctx context.Context) error {
 	})
 	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.writes.Run(ctx); return nil })
-	group.Go(func() error { c.writes.WatchProcessors(ctx); return nil })
+	group.Go(func() error {
+		c.writes.Watch(ctx, func() time.Duration { return c.replica.GrantDelay(c.Now()) })
+		return nil
+	})
 	for lane := range c.turnWanted {
 		group.Go(func() error { return c.laneLoop(ctx, socket, lane) })
 	}

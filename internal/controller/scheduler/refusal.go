@@ -51,7 +51,7 @@ func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
 	token := l.find(tenant, r.Token)
 	limit := timing.Turn
 	switch {
-	case (token == nil || token.next == nil) && s.load() < w.size && !s.credit.fleet.drowning(now, s.credit.owed):
+	case (token == nil || token.next == nil) && s.load() < w.size && (r.urgent() || !w.slowGrants) && !s.credit.fleet.drowning(now, s.credit.owed):
 		return false
 	case s.sheds(now, r, token) || s.sheds(now, r, &l.all):
 		limit = timing.Retry / 3 // so that few wait until they are overdue

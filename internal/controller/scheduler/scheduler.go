@@ -175,6 +175,18 @@ func (s *Scheduler) Waiting() int { return s.waiting }
 // Queueing reports whether any of them waits for the log.
 func (s *Scheduler) Queueing() bool { return s.queued() > 0 }
 
+// Backlog reports whether writes that a fault held back may still be coming.
+func (s *Scheduler) Backlog(now time.Time) bool {
+	return now.Before(s.recovery.until) || s.recovery.active(now) && s.waiting+s.load() > 0
+}
+
+// SetGrantDelay reports how long hosts' requests for leases have lately taken.
+func (s *Scheduler) SetGrantDelay(now time.Time, d time.Duration) {
+	if s.window.slowGrants = d > timing.Renew; s.window.slowGrants {
+		s.window.crowdedAt = now
+	}
+}
+
 // Idle reports that no request waits, or holds a place or credit.
 func (s *Scheduler) Idle() bool {
 	return len(s.urgent.nodes)+len(s.ordinary.nodes) == 0 && s.queued() == 0 && s.load() == 0 && s.window.large == 0 && s.credit.owed == 0
@@ -245,6 +257,9 @@ func (s *Scheduler) startNext(now time.Time) bool {
 		return false
 	}
 	urgent, ordinary := s.urgent.next(s.mayStart), s.ordinary.next(s.mayStart)
+	if s.window.slowGrants && s.ordinary.all.load >= ownWindow {
+		ordinary = nil // a grant is of use only once its host has every change before it
+	}
 	t, passed := cmp.Or(urgent, ordinary), 0
 	switch {
 	case t == nil:

@@ -41,6 +41,8 @@ type window struct {
 	// runQueue is how long input last waited for a processor.
 	runQueue time.Duration
 	starved  bool
+	// slowGrants says that leases are at risk.
+	slowGrants bool
 
 	// workedAt is when the log last finished anything, or had nothing to do.
 	workedAt time.Time

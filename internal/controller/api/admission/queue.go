@@ -124,7 +124,7 @@ func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Tick
 
 // Leave reports that a request was applied at a version, or else timed out.
 func (q *Queue) Leave(t *scheduler.Ticket, applied bool, version id.Version) {
-	runQueue := time.Duration(q.runQueue.Load())
+	runQueue := q.RunQueue()
 	q.do(func(now time.Time) {
 		q.scheduler.SetRunQueue(runQueue)
 		q.scheduler.Finish(now, t, applied, version)
@@ -203,6 +203,16 @@ func (q *Queue) Busy() bool { return time.Since(q.began) < time.Duration(q.busyU
 // NoteRunQueue takes how long some input waited for a processor into a moving average.
 func (q *Queue) NoteRunQueue(waited time.Duration) {
 	q.runQueue.Add((int64(waited) - q.runQueue.Load()) / 32)
+}
+
+// RunQueue returns that average.
+func (q *Queue) RunQueue() time.Duration { return time.Duration(q.runQueue.Load()) }
+
+// Backlog reports whether writes that an outage held back may still be coming.
+func (q *Queue) Backlog() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.scheduler.Backlog(time.Now())
 }
 
 // Waiting returns the number of requests that wait for their turn.

@@ -31,8 +31,8 @@ func (t threadTimes) starvedSince(earlier threadTimes) bool {
 	return t.waited-earlier.waited > t.ran-earlier.ran
 }
 
-// WatchProcessors tells the scheduler, while writes queue, whether the machine gives this process the cores that it asks for.
-func (q *Queue) WatchProcessors(ctx context.Context) {
+// Watch tells the scheduler how long grants of leases take and, while writes queue, whether the machine gives this process the cores that it asks for.
+func (q *Queue) Watch(ctx context.Context, grantDelay func() time.Duration) {
 	var last threadTimes
 	for pause.For(ctx, timing.Retry) == nil {
 		var now threadTimes
@@ -40,7 +40,11 @@ func (q *Queue) WatchProcessors(ctx context.Context) {
 			now = readThreadTimes()
 		}
 		starved := now != threadTimes{} && last != threadTimes{} && now.starvedSince(last)
-		q.do(func(time.Time) { q.scheduler.SetStarved(starved) })
+		delay := grantDelay()
+		q.do(func(now time.Time) {
+			q.scheduler.SetStarved(starved)
+			q.scheduler.SetGrantDelay(now, delay)
+		})
 		last = now
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
@@ -47,6 +48,11 @@ type Caller struct {
 	Charged int    // bytes, in server.memory
 	spent   int    // of those
 	leave   func() // ends the turn that it has
+
+	intake *intakeConn
+	kind   meter.Kind
+	paid   bool // the meter has admitted it
+	worked bool // in a turn for dear work
 
 	Attempt *attempt // nil unless the request is a write with a key
 }

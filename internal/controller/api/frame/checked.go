@@ -1,7 +1,6 @@
 package frame
 
 import (
-	"context"
 	"net/http"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -18,9 +17,7 @@ func (a *answer) Release() bool {
 	if c.wrote == 0 || a.status == http.StatusServiceUnavailable || a.status == http.StatusTooManyRequests {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(c.Request.Context(), checkTimeout)
-	defer cancel()
-	if c.Server.Backend.Consensus().AwaitLogged(ctx, uint64(c.wrote)) == nil {
+	if c.Server.Backend.Consensus().AwaitLogged(c.Server.checkWait.next(), uint64(c.wrote)) == nil {
 		return true
 	}
 	clear(c.header)

@@ -1,10 +1,8 @@
 package frame
 
 import (
-	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"time"
 
@@ -33,17 +31,6 @@ const (
 
 type connKey struct{}
 
-// conn returns the TCP connection of the request, or nil in a test that has none.
-func (c *Caller) conn() net.Conn {
-	if conn, ok := c.Request.Context().Value(connKey{}).(*tls.Conn); ok {
-		if accepted, ok := conn.NetConn().(*intakeConn); ok {
-			return accepted.shared
-		}
-		return conn.NetConn()
-	}
-	return nil
-}
-
 // holder keeps an operator apart from the tenant that it acts on, so that it can always reach a runaway.
 func (c *Caller) holder() share.Holder {
 	switch {
@@ -59,8 +46,8 @@ func (c *Caller) holder() share.Holder {
 func (c *Caller) reserve() error {
 	c.refund()
 	c.Payer = c.holder()
-	if conn, ok := c.conn().(*share.Conn); ok && c.Token != nil {
-		conn.Claim(c.Payer)
+	if c.intake != nil && c.Token != nil {
+		c.intake.shared.Claim(c.Payer)
 	}
 	headers := len(c.Request.RequestURI)
 	for _, values := range c.Request.Header {
@@ -139,6 +126,7 @@ func (a *answer) send(parts ...[]byte) error {
 			}
 		}
 		a.Large = true
+		a.caller.spend(time.Duration(size)*answerByte, 0)
 		a.Allow(answerTime + time.Duration(size)*time.Second/slowestReader)
 	}
 	if !a.Begin() {
@@ -185,8 +173,8 @@ func (a *answer) finish() {
 			return
 		}
 	}
-	if conn := c.conn(); conn != nil {
-		_ = conn.Close()
+	if c.intake != nil {
+		_ = c.intake.shared.Close()
 	}
 }
 

@@ -33,6 +33,7 @@ func (c *Caller) EndTurn() {
 // InTurn does work in a turn. A GET keeps the turn until its answer is encoded and charged for.
 func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() error) error {
 	c.EndTurn()
+	asked := time.Now()
 	c.leave = turns.Take(ctx, c.Payer, turnPatience)
 	if c.leave == nil {
 		return Overloaded()
@@ -40,13 +41,27 @@ func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() err
 	if c.Request.Method != http.MethodGet {
 		defer c.EndTurn()
 	}
-	return work()
+	// Dear requests are admitted before their cost is known, so those that waited are judged again. One that has had a turn goes on.
+	if !c.worked && turns != c.Server.Reads && c.Token != nil {
+		if err := c.heed(c.Server.meter.Judge(time.Now(), c.payer())); err != nil {
+			return err
+		}
+		c.worked = true
+	}
+	if turns != c.Server.Reads {
+		return c.measure(0, work)
+	}
+	return c.measure(time.Since(asked), work)
 }
 
 // ReadFresh is a linearizable read on nobody's behalf.
 func (s *Server) ReadFresh(ctx context.Context, f func(*state.State)) error {
 	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
+	return s.readBy(ctx, f)
+}
+
+func (s *Server) readBy(ctx context.Context, f func(*state.State)) error {
 	if s.Backend.Read(ctx, f) == nil {
 		return nil
 	}
@@ -60,7 +75,11 @@ func (s *Server) ReadFresh(ctx context.Context, f func(*state.State)) error {
 func (s *Server) Read(ctx context.Context, f func(*state.State) error) (outcome error) {
 	c := CallerOf(ctx)
 	c.EndTurn()
-	err := s.ReadFresh(ctx, func(st *state.State) {
+	read := s.ReadFresh
+	if ctx.Done() == c.Request.Context().Done() { // the route has set no limit of its own
+		ctx, read = s.quorumWait.next(), s.readBy
+	}
+	err := read(ctx, func(st *state.State) {
 		if outcome = c.authenticate(st); outcome == nil {
 			c.Fresh = true
 			outcome = f(st)

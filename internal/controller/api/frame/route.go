@@ -80,6 +80,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 	who := o.Extensions[accessKey].(access)
 	hasTenant := strings.HasPrefix(o.Path, TenantPath)
 	keyed := slices.ContainsFunc(o.Parameters, func(p *huma.Param) bool { return p.Name == keyHeader })
+	waits := strings.HasSuffix(o.Path, "/changes/{version}")
 	var bodyLimit int64
 	if o.RequestBody != nil {
 		bodyLimit, o.MaxBodyBytes = o.MaxBodyBytes, -1 // receive enforces it
@@ -100,8 +101,8 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			}
 			return err
 		}
-		if keyed {
-			growStack() // only now, since it has been charged for
+		if err := c.payFirst(keyed, waits, streamsBody(o)); err != nil {
+			return err
 		}
 		if c.Token != nil && c.Token.ReadOnly && !reads(o) {
 			return Fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor read a backup, a key, a disk or a console")
@@ -113,7 +114,9 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			if err := a.Writes.Shuts(c.account(), uint64(c.Token.ID)); err != nil && !c.inDoubt() {
 				return c.gotNoTurn(err)
 			}
-			growStack()
+		}
+		if c.Token != nil {
+			growStack() // only now, since it has been charged for
 		}
 		if err := checkParameters(o.Parameters, r); err != nil {
 			return err
@@ -138,7 +141,7 @@ func reads(o *huma.Operation) bool {
 		slices.Contains([]string{"plan-policy", "check-change", "preview-change", "digest-seed", "revoke-token", "create-sign-in-link", "sign-in", "sign-out"}, o.OperationID)
 }
 
-// growStack has the stack that a write needs made now, while there are few frames to move.
+// growStack has the stack that a handler needs made now, while there are few frames to move.
 //
 //go:noinline
 func growStack() {
@@ -149,13 +152,15 @@ func growStack() {
 // serve is the one way to the mux, so that every answer is charged for and has a deadline.
 func (s *Server) serve(pattern string, handle func(*Caller) error) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		c := &Caller{Server: s, Request: r, header: w.Header(), Began: time.Now()}
+		c := &Caller{Server: s, Request: r, header: w.Header(), Began: time.Now(), intake: intakeOf(r)}
+		c.Unread = c.intake.unread(c.Began)
 		c.Answer = answer{ResponseWriter: w, caller: c, status: http.StatusOK}
 		defer c.refund()
 		defer c.EndTurn()
 		if err := handle(c); err != nil {
 			c.writeError(c.makeRefusalFinal(err))
 		}
+		c.settleTime()
 		c.Answer.finish()
 	})
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/console"
@@ -115,6 +116,9 @@ type Server struct {
 	// expiries are the tokens whose end is being logged.
 	expiries singleflight.Group
 
+	quorumWait, checkWait deadlines
+
+	meter      *meter.Meter
 	Writes     *admission.Queue
 	unattended *share.Budget
 	Unfinished unfinished
@@ -153,6 +157,8 @@ func New(backend Backend, opts Options) *Server {
 		hostsAsked: share.NewBudget(hostsAsked),
 		unattended: share.NewBudget(unattendedChanges),
 	}
+	s.meter = meter.New(meter.Config{Processors: runtime.GOMAXPROCS(0), RunQueue: s.Writes.RunQueue, Backlog: s.Writes.Backlog})
+	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
 	s.vigil.read = s.ReadFresh
 	s.Metrics = newMetrics(s)
 	s.Huma = huma.NewAPI(humaConfig(), adapter{s})

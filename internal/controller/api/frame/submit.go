@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -32,9 +33,7 @@ func (s *Server) Submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		return state.Result{}, err
 	}
 	// A client that hangs up does not take its command out of the log, so it keeps its place in the window.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), QuorumTimeout)
-	defer cancel()
-	result, err := s.Backend.Submit(ctx, cmd)
+	result, err := s.Backend.Submit(s.quorumWait.next(), cmd)
 	s.Writes.Leave(ticket, err == nil, result.Version)
 	if err != nil {
 		return result, NoQuorum()
@@ -72,6 +71,14 @@ func (s *Server) awaitTurn(ctx context.Context, cmd *state.Command) (*scheduler.
 	}
 	s.Backend.Peek(func(st *state.State) { r.Impact = cmd.Impact(st) })
 	r.Class = scheduler.ClassOf(r.Impact)
+	c.intake.rank(r.Class != scheduler.Ordinary)
+	if !c.paid && r.Class != scheduler.Ordinary {
+		c.kind = meter.Revocation
+	}
+	if err := c.pay(meter.Request + writeTime + time.Duration(r.Bytes)*bodyByte); err != nil {
+		return nil, err
+	}
+	s.meter.NoteWrite(arrived, c.Payer.Tenant)
 	ticket, err := s.Writes.Enter(ctx, r)
 	c.Queued += time.Since(arrived)
 	if err != nil {

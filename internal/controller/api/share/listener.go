@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // ownFiles is how many descriptors no listener may count on. They are for the log, the history, and the process's own sockets.
@@ -37,7 +39,8 @@ type listener struct {
 type Conn struct {
 	net.Conn
 	listener *listener
-	claimed  atomic.Bool
+	claimed  atomic.Uint64 // one more than the first tenant that used it
+	mixed    atomic.Bool   // others have too
 	holder   Holder
 	place    *list.Element // nil once closed or kept
 
@@ -78,7 +81,10 @@ func (l *listener) surplus() (c *Conn) {
 
 // Claim counts the connection as a tenant's. The first claim stands.
 func (c *Conn) Claim(who Holder) {
-	if c.claimed.Load() || c.claimed.Swap(true) {
+	if claim := uint64(who.Tenant) + 1; c.claimed.Load() != 0 || !c.claimed.CompareAndSwap(0, claim) {
+		if c.claimed.Load() != claim && !c.mixed.Load() {
+			c.mixed.Store(true)
+		}
 		return
 	}
 	c.listener.mu.Lock()
@@ -86,6 +92,21 @@ func (c *Conn) Claim(who Holder) {
 	if c.remove() {
 		c.add(Holder{Tenant: who.Tenant})
 	}
+}
+
+// Owner returns whose the connection counts as, and whether no other tenant has used it.
+func (c *Conn) Owner() (_ Holder, alone bool) {
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	return c.holder, !c.mixed.Load()
+}
+
+// Pause sleeps, unless the connection is closed.
+func (c *Conn) Pause(d time.Duration) error {
+	if d > 0 && pause.For(c.open, d) != nil {
+		return net.ErrClosed
+	}
+	return nil
 }
 
 // Keep takes the connection out of the listener's count, so that no other ever closes it. It is for a proven peer.
@@ -98,9 +119,7 @@ func (c *Conn) Keep() {
 // InTurn waits for a turn of its holder's, and does some work in it. It gives up only if the connection is closed.
 // It returns how long that took, but for the wait behind the holder's own connections.
 func (c *Conn) InTurn(turns *Turns, work func()) (time.Duration, error) {
-	c.listener.mu.Lock()
-	who := c.holder
-	c.listener.mu.Unlock()
+	who, _ := c.Owner()
 	p := turns.take(c.open, who, math.MaxInt64)
 	if p == nil {
 		return 0, net.ErrClosed
