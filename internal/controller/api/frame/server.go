@@ -121,7 +121,7 @@ type Server struct {
 	meter      *meter.Meter
 	Writes     *admission.Queue
 	unattended *share.Budget
-	Unfinished unfinished
+	rollouts   rollouts
 	vigil      vigil
 	// Yield lets all else that is ready run.
 	Yield func()
@@ -159,6 +159,7 @@ func New(backend Backend, opts Options) *Server {
 	}
 	s.meter = meter.New(meter.Config{Processors: runtime.GOMAXPROCS(0), RunQueue: s.Writes.RunQueue, Backlog: s.Writes.Backlog})
 	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
+	s.rollouts.start(backend.Peek)
 	s.vigil.read = s.ReadFresh
 	s.Metrics = newMetrics(s)
 	s.Huma = huma.NewAPI(humaConfig(), adapter{s})

@@ -201,9 +201,6 @@ func (s *Server) report(c *Caller, g *Goal, results []client.EditResult, waited 
 		if !st.Enforced(g.Tenant, g.Version) {
 			change.Stage, behind = client.Committed, g.Tenant
 		}
-		if len(g.Affected) == 0 && !st.Ledger().Enforced(g.Tenant, g.Version) {
-			s.Unfinished.add(OwnChange{st.Ledger().Epoch(), g.Tenant, g.Version})
-		}
 		if st.Ledger().Enforced(behind, g.Version) { // it altered nothing, so what holds it up is an earlier change
 			awaited = st.Ledger().Oldest(behind)
 		}

@@ -51,24 +51,20 @@ func (s routes) changeRoutes() {
 func (s routes) waitFor(ctx context.Context, in *Resuming) (*frame.Reply[client.Change], error) {
 	c := frame.CallerOf(ctx)
 	g := &frame.Goal{Tenant: c.Tenant, Version: id.Version(in.Version), OfVMs: true}
-	read := s.Read
-	if c.Tenant == id.Fleet {
-		read = s.ReadInTurn // it looks at every tenant
-	}
-	err := read(ctx, func(st *state.State) error {
+	var read *state.State
+	err := s.Read(ctx, func(st *state.State) error {
 		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != frame.EpochOf(st) || st.Ledger().Undone(g.Version) {
 			return frame.Fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
 		}
 		if g.Version == 0 || g.Version > st.Ledger().Version() {
 			return frame.Fail(client.CodeNotFound, "version", "no change has the version %d: give the number that the write returned", in.Version)
 		}
-		own := !st.Ledger().Enforced(c.Tenant, g.Version) || s.Unfinished.Has(frame.OwnChange{Epoch: st.Ledger().Epoch(), Tenant: c.Tenant, Version: g.Version})
-		if c.Tenant == id.Fleet || !own { // the version may be another tenant's
-			g.Affected = st.RollingOut(g.Version)
-		}
+		read = st
 		return nil
 	})
-	c.EndTurn()
+	if err == nil && (c.Tenant == id.Fleet || read.Ledger().Enforced(c.Tenant, g.Version)) { // the version may be another tenant's
+		g.Affected, err = s.RollingOut(ctx, read, g.Version)
+	}
 	if err != nil {
 		return nil, err
 	}
