@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/slim"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -12,8 +13,9 @@ import (
 type lane struct {
 	all node
 	// nodes has those that have a ticket.
-	nodes map[nodeName]*node
-	pace  pace
+	nodes     map[nodeName]*node
+	mostNodes int
+	pace      pace
 }
 
 type nodeName struct {
@@ -53,6 +55,7 @@ func (l *lane) leave(flow *node) {
 		n.tickets--
 		if n.tickets == 0 {
 			delete(l.nodes, nodeName{n.parent, n.name})
+			l.nodes, l.all.turns = slim.Map(l.nodes, &l.mostNodes), slim.Slice(l.all.turns)
 		}
 	}
 }

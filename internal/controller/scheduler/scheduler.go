@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/slim"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -206,13 +207,14 @@ func (s *Scheduler) Step(now time.Time) Effects {
 	}
 	if s.waiting == 0 {
 		s.usage.demand.calm(now)
+		s.checks = nil // its array may be far longer than its capacity says
 	}
 	s.recovery.noteLine(now, s.urgent.pace.age+s.ordinary.pace.age > timing.Beat)
 	out := Effects{Decided: s.decided, Send: s.slot.outbox, Again: s.slot.again}
 	if len(s.checks) > 0 {
 		out.Again = earlier(out.Again, s.checks[0].at)
 	}
-	s.decided, s.slot.outbox = s.decided[:0], nil
+	s.decided, s.slot.outbox = slim.Slice(s.decided[:0]), nil
 	return out
 }
 
@@ -316,7 +318,7 @@ func (s *Scheduler) unpark(now time.Time, flows *[]*node) {
 		}
 	}
 	clear(*flows)
-	*flows = (*flows)[:0]
+	*flows = slim.Slice(*flows)[:0]
 }
 
 // carry adds a request's cost to what is in flight, or takes it away.

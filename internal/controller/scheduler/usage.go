@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/slim"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // usage remembers what tenants have lately asked for and been given, in both lanes together. A long line says that someone
 // must be refused, and this says who may be. Each sum is halved after each halfLife of the log's work, so an election forgets nothing.
 type usage struct {
-	tenants map[id.Tenant]use
-	served  int           // to all of them
-	age     time.Duration // since they were halved, as of agedAt
-	agedAt  time.Time
-	demand  demand
+	tenants     map[id.Tenant]use
+	mostTenants int
+	served      int           // to all of them
+	age         time.Duration // since they were halved, as of agedAt
+	agedAt      time.Time
+	demand      demand
 	// rival is the tenant that has had most through other controllers. It slows the log as it would from here.
 	// The rest of their work is left out, or the line that all under their share may form here would grow with the number of controllers.
 	rival id.Tenant
@@ -71,10 +73,12 @@ func (u *usage) tick(now time.Time) {
 	if u.age < halfLife {
 		return
 	}
+	u.mostTenants = max(u.mostTenants, len(u.tenants))
 	for tenant, was := range u.tenants {
 		u.tenants[tenant] = use{was.asked / 2, was.served / 2, was.elsewhere / 2}
 	}
 	maps.DeleteFunc(u.tenants, func(_ id.Tenant, is use) bool { return max(is.asked, is.served, is.elsewhere) < forgotten })
+	u.tenants, u.scratch = slim.Map(u.tenants, &u.mostTenants), slim.Slice(u.scratch[:min(len(u.scratch), len(u.tenants))])
 	u.served, u.age, u.sharesAt = u.served/2, 0, time.Time{}
 }
 

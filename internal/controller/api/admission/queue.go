@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/slim"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -158,7 +159,7 @@ func (q *Queue) takeApplied() []scheduler.Change {
 	a := &q.applied
 	a.Lock()
 	defer a.Unlock()
-	a.changes, a.spare = a.spare[:0], a.changes
+	a.changes, a.spare = slim.Slice(a.spare)[:0], a.changes
 	return a.spare
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/slim"
 )
 
 // Holder is one of a tenant's tokens. Clients with no valid token count as one tenant, with a token for each address.
@@ -40,6 +41,8 @@ type Budget struct {
 	used    int
 	tenants map[id.Tenant]int
 	tokens  map[Holder]int
+
+	mostTenants, mostTokens int
 }
 
 // NewBudget returns a budget that is all free.
@@ -71,6 +74,7 @@ func (b *Budget) Return(who Holder, n int) {
 	b.used -= n
 	reduce(b.tenants, who.Tenant, n)
 	reduce(b.tokens, who, n)
+	b.tenants, b.tokens = slim.Map(b.tenants, &b.mostTenants), slim.Map(b.tokens, &b.mostTokens)
 }
 
 // NoteBeside adds to what clients hold outside the budget, or takes from it.

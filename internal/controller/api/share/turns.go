@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/slim"
 )
 
 // Turns lets a few requests work at once, and half of those be one tenant's. A request passes three
@@ -21,6 +22,8 @@ type Turns struct {
 	mu      sync.Mutex
 	tenants map[id.Tenant]*line
 	tokens  map[Holder]*line
+
+	mostTenants, mostTokens int
 }
 
 type line struct {
@@ -130,6 +133,7 @@ func (p *place) quit() {
 	defer t.mu.Unlock()
 	leave(t, t.tokens, p.who)
 	leave(t, t.tenants, p.who.Tenant)
+	t.tenants, t.tokens = slim.Map(t.tenants, &t.mostTenants), slim.Map(t.tokens, &t.mostTokens)
 }
 
 // clock reads a tenant's clock, and adds to the number of its requests that have a turn.
