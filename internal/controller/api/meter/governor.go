@@ -12,7 +12,7 @@ const (
 	reviewGap = timing.Retry / 4
 	// In an overload, requests lie unread for about standing. With less, the processors would often have nothing to do.
 	standing = timing.Retry / 5
-	// An overload begins once they lie for tooLong, and the age has grown at some reviews in a row. After a stall it only falls.
+	// An overload begins once they lie for tooLong, and the age has grown over some reviews. After a stall it only falls.
 	tooLong, growingReviews = timing.Retry, 3
 	// Requests that all arrive within burst are no overload, however many they are.
 	burst = reviewGap
@@ -33,7 +33,7 @@ type governor struct {
 	age time.Duration // for how long requests lay unread, on average, at the last review
 	// usual is the cores that requests took while they were prompt.
 	usual float64
-	// late is the time since they were, and growing is the time in which their age has only grown.
+	// late is the time since they were, and growing is the time over which their age has grown.
 	late, growing stretch
 
 	// active is how many tenants the last whole census found, and counted is how many this one has.
@@ -107,7 +107,7 @@ func (g *governor) review(now time.Time, passed time.Duration) (overload bool) {
 	}
 	g.late.add(last)
 	// The first period began before the requests came, and one that is far longer than a review's is a stall.
-	if g.growing.add(last); g.late.reviews == 1 || last.aged < -reviewGap/4 || passed > 4*reviewGap {
+	if g.growing.add(last); g.late.reviews == 1 || g.growing.aged < 0 || passed > timing.Turn/4 {
 		g.growing = stretch{}
 	}
 	// If clients ask for no more than they did, a fault has taken the time, and it will pass.
@@ -152,6 +152,9 @@ func (g *governor) adjust(now time.Time, last stretch) {
 		// The longer all is calm, the likelier the overload is over, and the faster the budget grows.
 		g.calm += last.passed
 		load = math.Pow(min(last.work()/g.capacity, 0.95), 1+4*max(g.calm-follow-settle, 0).Seconds())
+	}
+	if g.age > tooLong {
+		load = max(load, 1) // connections differ so much in age that the mean says little of its trend
 	}
 	known := now.Add(-g.age - follow)
 	for len(g.given) > 1 && g.given[1].at.Before(known) {

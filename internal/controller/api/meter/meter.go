@@ -40,7 +40,7 @@ type Config struct {
 	Processors int
 	// RunQueue is how long input has lately waited for a processor.
 	RunQueue func() time.Duration
-	// Backlog reports that requests have piled up in an outage, which is no overload.
+	// Backlog reports that writes have piled up in an outage, which is no overload.
 	Backlog func() bool
 }
 
@@ -260,7 +260,7 @@ func (m *Meter) review(now time.Time) {
 	}
 	for i := range m.lanes {
 		l := &m.lanes[i]
-		if l.review(now, min(passed, timing.Recovery)) && !m.cfg.Backlog() {
+		if l.review(now, min(passed, timing.Recovery)) && (Kind(i) == Read || !m.cfg.Backlog()) {
 			l.divide(now)
 		}
 		if forget {
