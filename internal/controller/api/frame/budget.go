@@ -81,11 +81,11 @@ func (c *Caller) spend(cost, waited time.Duration) {
 }
 
 // measure charges for the processor time of some work. The time of day would count other tenants' work, and other processes'.
-func (c *Caller) measure(waited time.Duration, work func() error) error {
+func (c *Caller) measure(work func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began := threadTime()
-	defer func() { c.spend(threadTime()-began, waited) }()
+	defer func() { c.spend(threadTime()-began, 0) }()
 	return work()
 }
 

@@ -21,6 +21,7 @@ const (
 
 	// A turn takes in intakeBytes, and rankedBytes from a connection that brings revocations.
 	intakeBytes, rankedBytes = 2 << 10, 16 << 10
+	outputBytes              = 1 << 20
 	// If other work makes turns long, each takes in more: a byte for each processor and byteTime, among all connections.
 	byteTime = 2 * time.Microsecond
 	// A turn lasts until all else has run, and often takes in one request. With too few, a backlog would stand in the sockets.
@@ -68,9 +69,10 @@ type intakeConn struct {
 	// uploading is set while all that the connection brings is one disk, which is only passed on.
 	uploading atomic.Bool
 	// urgent says that its last request, but for waits, took access away.
-	urgent atomic.Bool
-	wasted atomic.Int64 // a time.Duration that the meter has yet to be told of
-	extra  int          // bytes for its next turn
+	urgent  atomic.Bool
+	wasted  atomic.Int64 // a time.Duration that the meter has yet to be told of
+	written atomic.Int64 // since it last yielded
+	extra   int          // bytes for its next turn
 }
 
 func intakeOf(r *http.Request) *intakeConn {
@@ -135,11 +137,11 @@ func (c *intakeConn) payForWaste(more time.Duration) error {
 	return c.shared.Pause(c.intake.server.meter.Waste(time.Now(), owner, wasted))
 }
 
+// Write yields only in a long download. Answers that waited for turns would form a queue that the meter cannot see.
 func (c *intakeConn) Write(p []byte) (int, error) {
-	if len(p) > smallAnswer {
-		if _, err := c.takeTurn(c.ranked()); err != nil {
-			return 0, err
-		}
+	if c.written.Add(int64(len(p))) > outputBytes {
+		c.written.Store(0)
+		c.intake.server.Yield()
 	}
 	return c.Conn.Write(p)
 }

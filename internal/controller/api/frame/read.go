@@ -3,6 +3,7 @@ package frame
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -14,6 +15,8 @@ import (
 // Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
 const (
 	readTurns, fileTurns, longTurns = 4, 2, 2
+	// A plain read is charged by the clock, up to longestPlain. Any more is likely time without a processor.
+	longestPlain = 2 * time.Millisecond
 	// turnPatience is under the client's AttemptTimeout, so that a busy controller is not taken for dead.
 	turnPatience = 1500 * time.Millisecond
 )
@@ -33,25 +36,54 @@ func (c *Caller) EndTurn() {
 // InTurn does work in a turn. A GET keeps the turn until its answer is encoded and charged for.
 func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() error) error {
 	c.EndTurn()
-	asked := time.Now()
-	c.leave = turns.Take(ctx, c.Payer, turnPatience)
+	s, asked := c.Server, time.Now()
+	plain := turns == s.Reads
+	if plain {
+		c.leave = s.passers.take()
+	}
+	if c.leave == nil {
+		c.leave = turns.Take(ctx, c.Payer, turnPatience)
+	}
 	if c.leave == nil {
 		return Overloaded()
 	}
 	if c.Request.Method != http.MethodGet {
 		defer c.EndTurn()
 	}
-	// Dear requests are admitted before their cost is known, so those that waited are judged again. One that has had a turn goes on.
-	if !c.worked && turns != c.Server.Reads && c.Token != nil {
-		if err := c.heed(c.Server.meter.Judge(time.Now(), c.payer())); err != nil {
+	if plain {
+		began := time.Now()
+		defer func() { c.spend(min(time.Since(began), longestPlain), began.Sub(asked)) }()
+		return work()
+	}
+	// Dear requests are admitted before their cost is known, so they are judged again. One that has had a turn goes on.
+	if !c.worked && c.Token != nil {
+		if err := c.heed(s.meter.Judge(time.Now(), c.payer())); err != nil {
 			return err
 		}
 		c.worked = true
 	}
-	if turns != c.Server.Reads {
-		return c.measure(0, work)
+	return c.measure(work)
+}
+
+// passers lets a plain read that has a processor pass those that wait for a turn. A turn that is handed to a waiter stands
+// unused until that one runs, so with turns alone a busy controller would serve only a few reads for each round of its run queue.
+type passers struct {
+	free  atomic.Int32
+	leave func()
+}
+
+func (p *passers) start(n int) {
+	p.free.Store(int32(n))
+	p.leave = func() { p.free.Add(1) }
+}
+
+// take returns nil if as many are passing as may.
+func (p *passers) take() (leave func()) {
+	if p.free.Add(-1) < 0 {
+		p.leave()
+		return nil
 	}
-	return c.measure(time.Since(asked), work)
+	return p.leave
 }
 
 // ReadFresh is a linearizable read on nobody's behalf.

@@ -21,7 +21,7 @@ const (
 	// Clients follow a new budget after about lag, besides the time that their requests lie unread. What they then send is averaged over settle.
 	lag, settle = 3 * timing.Retry / 2, 3 * timing.Retry
 	// leastWork is the cores below which requests are not why the controller is late, and refusals would cure nothing.
-	leastWork = 0.25
+	leastWork = 0.1
 )
 
 // governor finds the largest budget, the same for every tenant, with which requests are read promptly.
@@ -29,6 +29,9 @@ type governor struct {
 	// These are of the requests that were served since the last review.
 	spent, unread   time.Duration
 	served, refused int
+	// waited is for how long those that have worked since then first waited for a turn.
+	waited time.Duration
+	worked int
 
 	age time.Duration // for how long requests lay unread, on average, at the last review
 	// usual is the cores that requests took while they were prompt.
@@ -93,9 +96,9 @@ func (g *governor) budget() float64 {
 
 // review ends a period, and reports whether an overload has begun.
 func (g *governor) review(now time.Time, passed time.Duration) (overload bool) {
-	age := g.unread / time.Duration(max(g.served, 1))
+	age := g.unread/time.Duration(max(g.served, 1)) + g.waited/time.Duration(max(g.worked, 1))
 	last := stretch{1, passed, g.spent, age - g.age}
-	g.age, g.spent, g.unread, g.served, g.refused = age, 0, 0, 0, 0
+	g.age, g.spent, g.unread, g.served, g.refused, g.waited, g.worked = age, 0, 0, 0, 0, 0, 0
 	if g.fair > 0 {
 		g.adjust(now, last)
 		return false

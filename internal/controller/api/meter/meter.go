@@ -139,7 +139,8 @@ func (m *Meter) Charge(now time.Time, p Payer, cost, waited time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.charge(now, p, cost, 0)
-	m.lanes[p.Kind].unread += waited
+	l := &m.lanes[p.Kind]
+	l.waited, l.worked = l.waited+waited, l.worked+1
 }
 
 // NoteWrite says that a tenant has made a change, which another's flood could delay.
