@@ -477,6 +477,7 @@ func (e *encoder) appendEditResult(b []byte, v *client.EditResult) []byte {
 		Rule    client.RuleID
 		Taken   time.Time
 		Blocks  client.BlockCounts
+		Entries *client.EntryCounts
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
 	if v.VM != "" {
@@ -507,6 +508,15 @@ func (e *encoder) appendEditResult(b []byte, v *client.EditResult) []byte {
 	if v.Blocks != (client.BlockCounts{}) {
 		b = append(b, `"blocks":`...)
 		b = e.appendBlockCounts(b, &v.Blocks)
+		b = append(b, ',')
+	}
+	if v.Entries != nil {
+		b = append(b, `"entries":`...)
+		if v.Entries == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendEntryCounts(b, &(*v.Entries))
+		}
 		b = append(b, ',')
 	}
 	return closed(b, '}')
@@ -725,6 +735,7 @@ func (e *encoder) appendRule(b []byte, v *client.Rule) []byte {
 		CIDR        string
 		PeerGroup   client.GroupID
 		PeerName    string
+		PeerList    string
 		Description *string
 		client.Term
 	}(*v) // If this does not compile, run go generate in this folder.
@@ -776,6 +787,11 @@ func (e *encoder) appendRule(b []byte, v *client.Rule) []byte {
 	if v.PeerName != "" {
 		b = append(b, `"peer_name":`...)
 		b = appendString(b, v.PeerName)
+		b = append(b, ',')
+	}
+	if v.PeerList != "" {
+		b = append(b, `"peer_list":`...)
+		b = appendString(b, v.PeerList)
 		b = append(b, ',')
 	}
 	if v.Description != nil {
@@ -853,6 +869,21 @@ func (e *encoder) appendBlockCounts(b []byte, v *client.BlockCounts) []byte {
 	b = append(b, ',')
 	b = append(b, `"outlasting":`...)
 	b = strconv.AppendInt(b, int64(v.Outlasting), 10)
+	b = append(b, ',')
+	return closed(b, '}')
+}
+
+func (e *encoder) appendEntryCounts(b []byte, v *client.EntryCounts) []byte {
+	_ = struct {
+		Added   int
+		Removed int
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"added":`...)
+	b = strconv.AppendInt(b, int64(v.Added), 10)
+	b = append(b, ',')
+	b = append(b, `"removed":`...)
+	b = strconv.AppendInt(b, int64(v.Removed), 10)
 	b = append(b, ',')
 	return closed(b, '}')
 }

@@ -3,7 +3,6 @@ package frame
 import (
 	"context"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -15,6 +14,8 @@ import (
 // Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
 const (
 	readTurns, fileTurns, longTurns = 4, 2, 2
+	// mostPassing bounds the plain reads that run with no turn, since each may hold 16 MiB that is not yet charged for.
+	mostPassing = 16
 	// A plain read is charged by the clock, up to longestPlain. Any more is likely time without a processor.
 	longestPlain = 2 * time.Millisecond
 	// turnPatience is under the client's AttemptTimeout, so that a busy controller is not taken for dead.
@@ -38,10 +39,7 @@ func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() err
 	c.EndTurn()
 	s, asked := c.Server, time.Now()
 	plain := turns == s.Reads
-	if plain {
-		c.leave = s.passers.take()
-	}
-	if c.leave == nil {
+	if c.leave = turns.Pass(); c.leave == nil {
 		c.leave = turns.Take(ctx, c.Payer, turnPatience)
 	}
 	if c.leave == nil {
@@ -63,27 +61,6 @@ func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() err
 		c.worked = true
 	}
 	return c.measure(work)
-}
-
-// passers lets a plain read that has a processor pass those that wait for a turn. A turn that is handed to a waiter stands
-// unused until that one runs, so with turns alone a busy controller would serve only a few reads for each round of its run queue.
-type passers struct {
-	free  atomic.Int32
-	leave func()
-}
-
-func (p *passers) start(n int) {
-	p.free.Store(int32(n))
-	p.leave = func() { p.free.Add(1) }
-}
-
-// take returns nil if as many are passing as may.
-func (p *passers) take() (leave func()) {
-	if p.free.Add(-1) < 0 {
-		p.leave()
-		return nil
-	}
-	return p.leave
 }
 
 // ReadFresh is a linearizable read on nobody's behalf.

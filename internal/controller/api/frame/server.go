@@ -107,7 +107,6 @@ type Server struct {
 
 	Memory                             *share.Budget
 	Reads, Files, LookBacks, LongReads *share.Turns
-	passers                            passers
 	hostCalls                          sync.Map // id.Host to *share.Budget
 	hostsAsked                         *share.Budget
 	Consoles                           Consoles
@@ -161,7 +160,7 @@ func New(backend Backend, opts Options) *Server {
 	s.meter = meter.New(meter.Config{Processors: runtime.GOMAXPROCS(0), RunQueue: s.Writes.RunQueue, Backlog: s.Writes.Backlog})
 	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
 	s.rollouts.start(backend.Peek)
-	s.passers.start(runtime.GOMAXPROCS(0) + readTurns)
+	s.Reads.LetPass(min(runtime.GOMAXPROCS(0)+readTurns, mostPassing))
 	s.vigil.read = s.ReadFresh
 	s.Metrics = newMetrics(s)
 	s.Huma = huma.NewAPI(humaConfig(), adapter{s})

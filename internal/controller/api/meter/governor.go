@@ -115,7 +115,7 @@ func (g *governor) review(now time.Time, passed time.Duration) (overload bool) {
 	}
 	// If clients ask for no more than they did, a fault has taken the time, and it will pass.
 	steady := g.late.passed < timing.Recovery && float64(g.late.spent) < 1.25*g.usual*float64(g.late.passed-g.late.aged+reviewGap)
-	return age >= tooLong && g.growing.reviews >= growingReviews && g.growing.aged > 0 && g.growing.passed-g.growing.aged > burst && g.growing.work() >= leastWork && !steady
+	return age >= tooLong && g.growing.reviews >= growingReviews && last.aged > 0 && g.growing.passed-g.growing.aged > burst && g.growing.work() >= leastWork && !steady
 }
 
 // begin takes what each tenant has lately used, and cuts the heaviest down to what can be served.

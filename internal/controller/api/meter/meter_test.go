@@ -70,7 +70,9 @@ func (m model) run(length int) []second {
 		for ; len(queue) > 0 && free <= now; queue = queue[1:] {
 			r := queue[0]
 			free = max(free, r.arrived)
-			v := budgets.Admit(start.Add(free), payer(r.tenant, 1), meter.Request, free-r.arrived)
+			who := payer(r.tenant, 1)
+			who.Kind = meter.Write
+			v := budgets.Admit(start.Add(free), who, meter.Request, free-r.arrived)
 			s.ages = append(s.ages, free-r.arrived)
 			if v.Gap > 0 && !m.deaf {
 				if free > paces[r.tenant].until {

@@ -16,6 +16,8 @@ import (
 type Turns struct {
 	all     chan struct{}
 	waiting atomic.Int64
+	passes  atomic.Int64 // that are free
+	endPass func()
 	// spareLines are empty. Their clocks keep old readings, since only differences count.
 	spareLines sync.Pool
 
@@ -41,6 +43,22 @@ func NewTurns(n int) *Turns {
 	t := &Turns{all: make(chan struct{}, n), tenants: map[id.Tenant]*line{}, tokens: map[Holder]*line{}}
 	t.spareLines.New = func() any { return &line{slots: make(chan struct{}, n/2)} }
 	return t
+}
+
+// LetPass allows n requests besides to work with no turn. A turn that is handed to a waiter stands unused until that one
+// runs, so with turns alone a busy process would serve only a few requests for each round of its run queue.
+func (t *Turns) LetPass(n int) {
+	t.passes.Store(int64(n))
+	t.endPass = func() { t.passes.Add(1) }
+}
+
+// Pass is Take without a wait. It returns nil if as many are passing as may.
+func (t *Turns) Pass() (end func()) {
+	if t.passes.Add(-1) < 0 {
+		t.passes.Add(1)
+		return nil
+	}
+	return t.endPass
 }
 
 // Take waits for a turn, and returns the function that ends it. It returns nil if ctx ends first, or if it stands
