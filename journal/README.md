@@ -37,6 +37,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Disks and stores are records](decisions/disk-records.md)
 - [Snapshots of disks](decisions/disk-snapshots.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
+- [One budget of time for each tenant, and a pace for its clients](decisions/budget.md)
+- [A slow change takes one request](decisions/following.md)
 - [What one client can take](decisions/exhaustion.md)
 - [Rules and blocks that expire](decisions/expiry.md) (partly superseded)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)

@@ -97,3 +97,21 @@ With no agent, writes were timed only to their commit, at 50 to 160 ms, and no V
 On six hosts, the median of 47 commands was 47 ms. The slowest were `vm probe`, at 570 ms, and the first `vm create`, at 160.
 
 We guessed that the collector made the backup's check slow, since it was half of its CPU. With it off, `backup` took 17 and 18 s in place of 15, likely because on a virtual machine new pages cost more than collections.
+
+## Generated encoders
+
+`internal/lab/jsongen` writes the encoders of a change, a VM, a group and their pages from the client's types. The build fails if such a type gains a field, and a test compares the text with `encoding/json`'s.
+By themselves they encode a page of 100 groups with 1,100 rules in 93 and 73 µs, against 777 and 781 (`BenchmarkAPageOfGroups`, on a busy machine).
+
+Requests also share their timers for the quorum's timeout, which were 2.4% of a controller's profile under reads, and a read's stack grows once, where growing was 7%.
+
+These are µs of a controller's time by `BenchmarkRequestCost`, with 8 threads on an idle machine of 32 cores. The first two rows alternated in one sitting, and the last two are from another.
+
+| | `/healthz` | a refused write | a change | a VM | a group | 20 VMs | 20 groups |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 233 | 299 | 421 | 309 | 331 | 628 | 1,141 |
+| with those changes and [the meter](../decisions/budget.md) | 241 | 331 | 468 | 344 | 355 | 643 | 1,106 |
+| the same, on the state in pages | 219, 225 | 295, 294 | 404, 396 | 297, 297 | 302, 318 | 574, 624 | 937, 1,095 |
+
+**At these rates the gains are within the noise.** The client's own cost, which had not changed, also differed by up to 18% between the first two rows. A read of one object is within 100 µs of the empty handler, as it nearly was before. A change is 175 µs over it, which includes its commit, its apply and its round to the host.
+The empty handler is no cheaper. Its time goes to the library's goroutines and to waking threads, and we found no setting that removes those.

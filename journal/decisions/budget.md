@@ -1,0 +1,59 @@
+# One budget of time for each tenant, and a pace for its clients
+
+## The problem
+
+The scheduler saw only writes, and only once they had been read. In the collapse of `packed-turnover`, requests lay unread for a mean of 2.2 s, and nothing refused them. Reads were refused only for memory, or after 1.5 s behind their own tenant.
+One tenant could also hold half of each of several pools of turns, which together were more than the cores.
+
+## The limit
+
+An empty handler costs 220 µs, a refusal about 295 and a read of a VM about 300, at 5,000 a second ([request-cost.md](../measurements/request-cost.md)).
+To serve 90% of its best under four times that load, a controller could spend 3% of a read on each refusal. **No HTTP server can do that, so the client must refuse.** A client that heeds nothing can only be left unread.
+
+## The options
+
+| | outcome |
+| --- | --- |
+| Refuse by a request's own age | Not built. A pause of the process would refuse everyone, and each refusal costs nearly a read. |
+| Holds, as for writes | Not built. A heavy tenant sends for a round trip after each hold, which we estimated at 45% of the controller's time. |
+| A limit of calls in flight, in the client | Not built. It is fair only within one program. |
+| A pace, moved by the age of input (the first version) | In the model it swung between idle and a second of backlog, and served 52 to 69% of its best. |
+| **A pace, moved by comparing what arrives with the pace that its senders knew** | The model serves over 90% for 1, 3, 500, 2,000 and 9,000 tenants. |
+
+The model is in `internal/controller/api/meter/meter_test.go`. What the second version needed:
+
+- **The delay is the backlog itself.** A pace reaches a client only with an answer, so the controller keeps a history of its budgets.
+- **Requests sent before the pace was known are served.** Refusing them drained the backlog only half as fast again, and those refusals were all late.
+- **Every tenant is told,** not only those near the budget. Otherwise paces lapsed, and the flood came back each second.
+- **The budget never falls below two fifths of an equal part.** It had collapsed, and light tenants were refused.
+- **Reads have their own budget in an overload.** With one for all, a flood of reads refused the same tenants' few writes.
+
+The model also shows what remains. With 9,000 tenants at four times the best, or 2,000 at ten times, requests lie unread for 2 to 4 s, since each tenant must be answered once before it slows.
+
+## What the model did not show
+
+On real controllers, `flood-reads` still collapsed with that design: 567 reads a second were served, of a best of 14,438. A scaled copy with a trace of the meter showed three causes. We did not time the first two apart.
+
+1. **The overload was never declared.** The mean age is noisy across connections, and we required it to grow at three reviews in a row.
+2. **The turns for reads formed a convoy.** A turn that is handed to a waiter stands unused until that goroutine runs, so four turns can serve as few as four reads for each round of the run queue. A read that is already running now passes.
+3. **Answers waited for intake's turns,** once for each 16 KB, and stopped their whole connection. That queue was behind the meter. Without those turns, the scaled copy went from 1,542 reads a second to 2,504, and from never recovering to 0.5 s. Each is one run on a busy machine.
+
+## One tenant's flood
+
+The pools keep their rule that a tenant gets half of each, since that is what leaves a turn free for another tenant when nothing is short. The budget bounds their sum.
+The revocations' connection needs no header: a connection is ranked by the class of its last request. A program that makes one call at a time keeps to one connection, and is spared a handshake.
+
+## Results
+
+Each figure is one run on 32 cores. 0.5.0 ran with the same bench.
+
+| | 0.5.0 | before the three causes above were mended |
+| --- | --- | --- |
+| `flood-changes`: served a second, of a best of 6,950 | 3,589 | 3,721 |
+| Its p99 in the flood, and that of revocations, s | 12.1, 10.3 | 3.3, 1.3 |
+| p99 of a refusal, ms | 706 | 591 |
+| Recovery, s | 4.0 | 0.5 |
+| The largest controller, MB | 2,002 | 938 |
+| `api-flood`: the other tenant's median and p95, ms | not run | 3.9 and 10.7, against 3.8 and 4.6 when calm |
+
+`api-flood` misses its 1.5 times at p95, and we did not trace that tail. The flooding tenant got almost nothing but refusals for its dear requests.
