@@ -69,6 +69,23 @@ The late tenant's grants now wait for its load, where a dark host held them for 
 
 One pull's turn of over 15 ms a part marked a link as slow, and only a later pull could undo that. Each lost datagram then cost 200 ms. The mark now ends after a lease, and a turn's longest gap does not count.
 
+## Measured
+
+These ran on a quiet AMD EPYC of 32 cores. "Before" is 0.5.0 with the same bench, and "after" has all of 0.6's other changes up to then, so no row shows this change by itself. Each figure is one run. No run allowed a packet wrongly.
+
+| workload | before | after |
+| --- | --- | --- |
+| `lossy-zones` on four cores, seeds 910 to 912: p99 | 142, 299 and 239 ms; the last two broke Bounded wait | 98, 106 and 104 ms; every promise held |
+| `crowded-renewals` on 16 cores, seeds 901 and 904 | No lease lost; p99 3,337 and 339 ms; 537 and 0 refused | No lease lost; p99 566 and 304 ms; none refused |
+| `all-hosts-stall`, seed 902, in full effect for 1.6 and 1.7 s | No lease lost; recovered in 1.1 s; every promise held | No lease lost; recovered in 1.6 s; **Bounded wait broke 14 times** |
+| `all-hosts-stall-long`, seed 903 | not run | **Recovered in 11.3 s**, against a goal of 10; 20,124 leases lost; none refused; the slowest change took 20 s |
+
+The mended bench no longer makes 0.5.0 lose leases in the second and third rows, so only the simulation shows that gain. The runs of the second and fourth rows were inconclusive about time.
+
+The first of the 14 late changes was at 1.5 s, before the stall, and we did not find its cause. That run's median was 27 ms, against 18 before. Each renewal now costs its host a second datagram, which may be a part of that.
+
+"Recovered" waits until the last host has a lease that was not waived, so hosts may have been lit sooner. We did not measure that. After the long stall, 20,000 hosts on one machine pull 8 s of changes at once, and 124 more leases lapsed than there are hosts. We suspect those pulls, which no rack shares.
+
 ## Wrong guesses
 
 - **That a host must shed before its fence.** The grant told it when that would come. But a fenced host joins again in a round trip and keeps its lease, so the timer only shed more, and we deleted it.
@@ -79,5 +96,6 @@ One pull's turn of over 15 ms a part marked a link as slow, and only a later pul
 ## What is left
 
 - All goroutines still share Go's scheduler, and one reads the socket. Controllers that are short of CPU delay grants too.
+- The known issues `lapse-while-loading` and `mass-enrolment` have the cause that waivers address, but their scripts were not run, so they stay listed. `snapshots-shed-bystander` is about the order of pulls, and is untouched.
 - Pulls and reports repeat by their own rules, which this did not change.
-- A host still goes dark if its link is too full to bring it a partial update, since it then has no tenant to shed.
+- A host still goes dark if its link is too full to bring it a partial update, since it then has no tenant to shed. That is `feed-darkens-slow-host`.
