@@ -72,7 +72,7 @@ func (w *world) fillGroup() {
 	}
 }
 
-// A client's own request and answer are two more. The counts through the leader come second.
+// A client's own request and answer are two more. The counts are through a follower in another zone, and then through the leader.
 func TestTheCrossingsThatAChangeTakes(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -110,7 +110,8 @@ func TestTheCrossingsThatAChangeTakes(t *testing.T) {
 					return crossing
 				}
 				w.pass(2 * time.Second)
-				if got := fmt.Sprint([][3]int{w.countCrossings(w.follower()), w.countCrossings(w.leader())}); got != test.want {
+				far := slices.IndexFunc(w.controllers, func(c *controller) bool { return zones[c.node] != zones[w.leader().node] })
+				if got := fmt.Sprint([][3]int{w.countCrossings(w.controllers[far]), w.countCrossings(w.leader())}); got != test.want {
 					w.fail(Progress, "a revocation, a swap and a create take %s crossings, want %s", got, test.want)
 				}
 				w.net.distance, w.via = nil, nil
