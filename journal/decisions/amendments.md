@@ -20,7 +20,7 @@ That is sound because the state forgets a status in only those two ways, and bec
 
 | option | outcome |
 | --- | --- |
-| The replica compares the whole assignment before and after. | It needs no care in the state machine, but costs a host's VMs for each create. The tests do exactly that, after every command. |
+| The replica compares the whole assignment before and after. | It needs no care in the state machine, but costs a host's VMs for each create. The tests do exactly that. |
 | Keep encoded specs in a log, as for tenants' edits. | Every replica's applier would encode what one lane sends. On paper. |
 | Put the amendment in the profile. | Each create would resend the host's tenants, the panel and the network, and rewrite the filter's memo. On paper. |
 | Answer a report at once with "taken", and have the host ask again. | Twice the messages, and a replica that is cut off from the leader would hold a create for a second. On paper. |

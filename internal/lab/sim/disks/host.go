@@ -14,6 +14,8 @@ import (
 
 // host is a machine. Its store outlives a power cut, and its guests outlive the agent.
 type host struct {
+	amended amended
+
 	w    *world
 	id   id.Host
 	name string
@@ -106,6 +108,7 @@ func (h *host) pull() {
 	}
 	h.want = &assignment{h.w.log.Assignment(h.id), h.w.epoch}
 	h.w.checkGenerations(&h.want.Assignment)
+	h.checkAmendments(&h.want.Assignment)
 }
 
 func (h *host) reconcile() {

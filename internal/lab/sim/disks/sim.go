@@ -181,14 +181,14 @@ func (w *world) apply(c state.Command) state.Result {
 	if err != nil {
 		panic(err)
 	}
-	before := w.log.Freeze()
 	if c.SnapshotReports != nil {
+		before := w.log.Freeze()
 		defer w.checkReady(before)
 		defer w.checkGone(before)
 	}
 	defer w.followSwitches()
 	result := w.log.Apply(decoded)
-	w.checkAmendments(before, &result)
+	w.amend(&result)
 	return result
 }
 
