@@ -28,7 +28,7 @@ func TestAnAddressThatAControllerGainsIsRecorded(t *testing.T) {
 			return record, err
 		}
 	})
-	c := apitest.Must(operator.Client())
+	c := apitest.Must(operator.Client()).WithRetryFor(time.Minute)
 	eventually(t, "the address is recorded", func() bool {
 		for _, entry := range apitest.Must(client.All(c.Audit(t.Context(), client.AuditQuery{}))) {
 			for _, d := range entry.Details {
