@@ -47,7 +47,6 @@ require (
 )
 
 require (
-	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/coder/websocket v1.8.17
 	github.com/dchest/siphash v1.2.3
 	github.com/diskfs/go-diskfs v1.9.6
@@ -65,7 +64,6 @@ require (
 	github.com/klauspost/crc32 v1.3.0 // indirect
 	github.com/minio/crc64nvme v1.1.1 // indirect
 	github.com/minio/md5-simd v1.1.2 // indirect
-	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 	github.com/philhofer/fwd v1.2.1 // indirect
 	github.com/rs/xid v1.6.0 // indirect
 	github.com/tinylib/msgp v1.6.5 // indirect

@@ -44,27 +44,6 @@ func (h held) memoryLimit() int64 {
 	return int64(max(least+ofFlood*max(float64(h.lasting)-flooded, 0), 1.5*float64(h.now), ofState*float64(h.calm)))
 }
 
-// A state past largeState takes about a second to mark, during which the applier runs at a third of its speed and writes queue.
-// So each further byte of it earns largeStateRoom more for garbage, until the heap is mostTimesLive what is live.
-// No flood alone holds as much as largeState.
-const (
-	largeState                    = 800e6
-	largeStateRoom, mostTimesLive = 10, 8
-)
-
-// goals returns the GOGC and the memory limit. A large state may fill the spare bytes, which are asked for only then.
-func (h held) goals(spare func() uint64) (gogc int, limit int64) {
-	gogc, limit = gogcFor(h.now), h.memoryLimit()&^(32<<20-1)
-	if h.lasting <= largeState {
-		return gogc, limit
-	}
-	live := float64(h.now)
-	earned := live*float64(100+gogc)/100 + largeStateRoom*(float64(h.lasting)-largeState)
-	goal := min(earned, mostTimesLive*live, float64(spare()))
-	const step = 20 // since the spare memory wavers
-	return max(gogc, int(100*goal/live)/step*step-100), max(limit, int64(1.25*goal)&^(512<<20-1))
-}
-
 // calmRequests is what some 2,500 small requests hold while they wait.
 const calmRequests = 32 << 20
 
@@ -92,7 +71,7 @@ func (w *heapWatch) note(live, cycles uint64, requests int) {
 }
 
 // paceCollector sets the collector's goals until ctx ends. An operator's GOGC or GOMEMLIMIT stands.
-func paceCollector(ctx context.Context, requests *share.Budget, spare func() uint64) {
+func paceCollector(ctx context.Context, requests *share.Budget) {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -103,7 +82,7 @@ func paceCollector(ctx context.Context, requests *share.Budget, spare func() uin
 		metrics.Read(samples)
 		heap, stacks, cycles := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		watch.note(heap+stacks, cycles, requests.Held())
-		gogc, limit := watch.goals(spare)
+		gogc, limit := gogcFor(watch.now), watch.memoryLimit()&^(32<<20-1)
 		if gogc != setGOGC { // setting it stops the world
 			debug.SetGCPercent(gogc)
 		}

@@ -44,22 +44,3 @@ func TestOnlyTheStateEarnsRoomForGarbage(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyALargeStateTakesTheSpareMemory(t *testing.T) {
-	for _, c := range []struct {
-		what                               string
-		liveMB, lastingMB, spareMB, wantMB uint64
-	}{
-		{"a small state", 400, 400, 11000, 1200},
-		{"a burst", 1000, 400, 11000, 3000},
-		{"a state just past the threshold", 1000, 1000, 11000, 5000},
-		{"a region", 2000, 2000, 11000, 10800},
-		{"a region on a small machine", 2000, 2000, 4000, 6000},
-		{"a region on a huge machine", 2000, 2000, 500000, 16000},
-	} {
-		gogc, limit := held{now: c.liveMB * 1e6, lasting: c.lastingMB * 1e6, calm: c.liveMB * 1e6}.goals(func() uint64 { return c.spareMB * 1e6 })
-		if got := min(c.liveMB*uint64(100+gogc)/100, uint64(limit/1e6)); got != c.wantMB {
-			t.Errorf("%s is collected at %d MB, want %d", c.what, got, c.wantMB)
-		}
-	}
-}

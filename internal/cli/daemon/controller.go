@@ -45,7 +45,7 @@ func controllerCommand() *cobra.Command {
 			return flags.run(cmd, n.Name, func(ctx context.Context, log *slog.Logger) error {
 				heap, requests := hugepages.Use(largestHeap), frame.NewRequestMemory()
 				go populateAhead(ctx, heap)
-				go paceCollector(ctx, requests, func() uint64 { return spareMemory(heap) })
+				go paceCollector(ctx, requests)
 				return controller.Run(ctx, controller.Config{Node: n, Log: log, RequestMemory: requests, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}})
 			})
 		},

@@ -2,13 +2,8 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"math"
 	"runtime/metrics"
 	"time"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/prometheus/procfs"
 
 	"github.com/palisade-cloud/palisade/internal/node/hugepages"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -20,27 +15,6 @@ const (
 	// heapLooks is how often a second the heap's growth is read.
 	heapLooks = 4
 )
-
-// spareMemory returns how far the heap may grow for the sake of speed alone: to half of what it could have, on the machine and in its
-// control group, and no further than its huge pages. The rest is for the page cache and other programs. In doubt it is zero.
-func spareMemory(heap hugepages.Heap) uint64 {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	machine, err := proc.Meminfo()
-	if err != nil || machine.MemAvailableBytes == nil {
-		return 0
-	}
-	group, err := memlimit.FromCgroup()
-	if errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrNoCgroup) {
-		group = math.MaxUint64
-	}
-	own := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(own)
-	resident := own[0].Value.Uint64() - own[1].Value.Uint64()
-	return min((resident+*machine.MemAvailableBytes)/2, group/2, heap.Size()/8*7)
-}
 
 // populateAhead keeps the pages resident that a large heap will fill in the next two seconds, until ctx ends.
 //

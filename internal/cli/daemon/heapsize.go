@@ -3,4 +3,4 @@
 package daemon
 
 // largestHeap is as much as a region's controller has use for.
-const largestHeap = 12 << 30
+const largestHeap = 8 << 30

@@ -2,5 +2,5 @@
 
 package daemon
 
-// largestHeap is small under the race detector, which reads its record of every word that is freed: for 12 GiB that takes seconds.
+// largestHeap is small under the race detector, which reads its record of every word that is freed: for 8 GiB that takes seconds.
 const largestHeap = 256 << 20
