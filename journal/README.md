@@ -12,7 +12,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Address lists: an outside end has groups too](decisions/address-lists.md)
 - [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
 - [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
-- [A host is sent only the VMs that changed](decisions/amendments.md)
+- [A host is sent, reconciles and reports only the VMs that changed](decisions/amendments.md)
 - [The operator's own certificate](decisions/api-certificate.md)
 - [The API and its client](decisions/api.md)
 - [What applying a change costs](decisions/apply-cost.md)
@@ -22,13 +22,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Old data crosses a bridge](decisions/bridge.md)
 - [Who holds the bucket's key](decisions/bucket-signatures.md)
 - [Asking a bucket for its versions](decisions/bucket-versions.md)
+- [One budget of time for each tenant, and a pace for its clients](decisions/budget.md)
 - [Room in the kernel's cells](decisions/cells.md)
 - [The checker](decisions/checker.md)
 - [CI](decisions/ci.md)
 - [Closing networks, not addresses](decisions/closed-networks.md)
 - [One cluster clock](decisions/cluster-clock.md)
 - [A cold return](decisions/cold-return.md)
-- [Keeping the collector out of the applier's way](decisions/collections.md)
+- [Keeping the collector out of the applier's way](decisions/collections.md) (partly superseded)
 - [A trail with every effect](decisions/complete-trail.md)
 - [A console that acts](decisions/console-that-acts.md)
 - [One owner for each name under .internal](decisions/delegated-zones.md)
@@ -37,8 +38,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Disks and stores are records](decisions/disk-records.md)
 - [Snapshots of disks](decisions/disk-snapshots.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
-- [One budget of time for each tenant, and a pace for its clients](decisions/budget.md)
-- [A slow change takes one request](decisions/following.md)
 - [What one client can take](decisions/exhaustion.md)
 - [Rules and blocks that expire](decisions/expiry.md) (partly superseded)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
@@ -46,6 +45,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A host asks its peers for the controllers](decisions/finding-controllers.md)
 - [Floating addresses](decisions/floating-addresses.md) (partly superseded)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
+- [A slow change takes one request](decisions/following.md)
 - [Real guests](decisions/guests.md)
 - [What a controller's stop or loss costs](decisions/handover.md)
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)
@@ -76,6 +76,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Renewals have a path of their own](decisions/own-path.md)
 - [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
 - [The packet path of the userspace filter](decisions/packet-path.md)
+- [Groups and VMs in pages](decisions/pages.md)
 - [Applying tenants in parallel](decisions/parallel-apply.md)
 - [Patience only for hosts that show life](decisions/patience.md)
 - [Placement: zones, spread groups and a large fleet](decisions/placement.md)
@@ -84,6 +85,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One way to pull](decisions/pulls.md)
 - [Quarantine](decisions/quarantine.md)
 - [A verdict on a region, on one machine](decisions/region-on-one-machine.md)
+- [Designs for leases that were not built](decisions/rejected-leases.md)
 - [Renewing guests in place](decisions/renewal.md)
 - [A result counts once most voters have repeated it](decisions/repeated-results.md)
 - [How replicas check their state](decisions/replica-checks.md) (partly superseded)

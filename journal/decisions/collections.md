@@ -2,6 +2,8 @@
 
 This follows [the runs on separate machines](../measurements/separate-machines.md), and adds to [what applying a change costs](apply-cost.md).
 
+*The extra room for a large heap is superseded by [pages](pages.md#the-collector).*
+
 ## The problem
 
 There the slowest changes waited for the log while Go marked the heap, which each controller did for about 1 s in every 12. A wide barrier waits for every controller, so with five of them a third of the time was slow.
