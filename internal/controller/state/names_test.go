@@ -90,7 +90,7 @@ func TestHostsHearOfADeletedGroupOnlyIfNamesLieAboveIt(t *testing.T) {
 	f.must(apply.Command{Rollout: &rollout.Command{NamesGroups: f.tenant}})
 	for name, want := range map[string]policy.Effect{"web": {}, "eu.web": {Revokes: true}} {
 		f.change(change.Edit{DeleteGroup: &model.GroupRef{Name: name}})
-		equal(t, name, f.Ledger().Table(f.tenant).Effect(f.toldOfNames()), want)
+		equal(t, name, f.Ledger().Facts(f.tenant).Effect(f.toldOfNames()), want)
 	}
 }
 

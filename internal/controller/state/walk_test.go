@@ -17,8 +17,8 @@ import (
 var localFields = strings.Fields(`
 	View.loaded View.answered Live.View Live.applier Txn.writer Txn.frozen Txn.savedAs Txn.packing fleet.openHosts TenantEntry.vmRenames TenantEntry.groupRenames
 	Requests.Seen Receipts.ByKey Receipts.scratch history.Turns
-	Ledger.published working.unpublished working.snapshots working.slots working.dateMS working.events working.scoper working.crossings working.drafted
-	working.windows working.rolling Host.slot Host.before
+	Ledger.published working.unpublished working.slots working.dateMS working.events working.scoper working.crossings working.drafted
+	working.listed working.prefetcher working.windows working.rolling Host.slot Host.before
 `)
 
 // contents has every value in a state that is not zero, by its path. It is read from memory, with no encoding's help.

@@ -142,16 +142,6 @@ func (t *Table) Newest(a Addr) VM {
 	return VM{ID: vm.ID, Addr: a, Host: vm.Host, Second: vm.Second, Groups: slices.Clone(vm.Groups), Floating: vm.Floating}
 }
 
-// VMTurns is how many versions after the floor changed the address's VM, counted no further than most.
-func (t *Table) VMTurns(a Addr, most int) (turns int) {
-	for b, last := t.newest(a), id.Forever; b.change != nil && turns < most; t.older(&b) {
-		if b.since() != last {
-			turns, last = turns+1, b.since()
-		}
-	}
-	return turns
-}
-
 // Spans returns what the address is bound to over the window, oldest first.
 func (t *Table) Spans(a Addr) (spans []VMSpan) {
 	var buf [packedGroups]id.Group

@@ -11,8 +11,6 @@ type links struct {
 	previous uint32
 	// leap is an earlier change, leapt steps back. The steps are those of a skew binary count, so any change is a few leaps away.
 	leap, leapt uint32
-	// turn counts the versions of the chain.
-	turn uint32
 	// earliest is the first start of the lives that end at this change, and at those that leap passes.
 	earliest id.Version
 	// living is the last earlier change whose life has not ended. Such a change's namedBy is the last one whose living it is.
@@ -27,10 +25,7 @@ func (t *Table) chain(g *group, c ruleChange) {
 		c.earliest = c.life.From
 	}
 	if last := t.lastChange(g); last != nil {
-		c.previous, c.leap, c.turn, c.living = g.newest, g.newest, last.turn, t.lastLiving(g)
-		if last.version != c.version {
-			c.turn++
-		}
+		c.previous, c.leap, c.living = g.newest, g.newest, t.lastLiving(g)
 		if far := t.ruleChanges.at(last.leap); far != nil && far.leapt == last.leapt {
 			c.leap, c.leapt, c.earliest = far.leap, 1+2*last.leapt, min(c.earliest, last.earliest, far.earliest)
 		}
@@ -87,31 +82,4 @@ func (t *Table) living(g *group) iter.Seq[*ruleChange] {
 			c = t.ruleChanges.at(c.living)
 		}
 	}
-}
-
-// RuleTurns is how many versions after the floor changed the group's rules.
-func (t *Table) RuleTurns(name id.Group) int {
-	g := t.groups.Get(name)
-	last := t.lastChange(&g)
-	if last == nil {
-		return 0
-	}
-	first := last
-	for c := last; c != nil; {
-		first, c = c, t.ruleChanges.at(c.leap)
-		if c == nil {
-			c = t.ruleChanges.at(first.previous)
-		}
-	}
-	return int(last.turn-first.turn) + 1
-}
-
-// RuleTurnsBeyond sums what each group has of RuleTurns beyond a few.
-func (t *Table) RuleTurnsBeyond(few int) (turns int) {
-	for name, g := range t.groups.All() {
-		if g.changing {
-			turns += max(0, t.RuleTurns(name)-few)
-		}
-	}
-	return turns
 }

@@ -195,23 +195,6 @@ func (d Deadlines) clone() Deadlines {
 // Deadline returns that of one of the newest version's rules.
 func (t *Table) Deadline(g id.Group, r Rule) Time { return t.deadlines.Of(g, r) }
 
-// shortens reports whether an AddRule only brings the end of a rule forward.
-func (t *Table) shortens(op *Op) bool {
-	if op.Expires == 0 || !op.Expires.Before(t.Deadline(op.Group, op.Rule)) {
-		return false
-	}
-	g, r := t.groups.Get(op.Group), packRule(&op.Rule)
-	if _, steady := g.search(r); steady {
-		return true
-	}
-	for c := range t.living(&g) {
-		if c.rule == r {
-			return true
-		}
-	}
-	return false
-}
-
 // Expiry is of all the held tenants.
 func (s *Set) Expiry() Expiry { return s.expiry }
 

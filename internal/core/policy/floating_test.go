@@ -3,6 +3,7 @@ package policy
 import (
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -12,6 +13,7 @@ func TestAFloatingAddressIsNeverWithTwoVMs(t *testing.T) {
 		return Op{Kind: PutVM, VM: VM{ID: id.VM(a), Addr: a, Host: 1, Floating: floating}}
 	}
 	table := NewTable()
+	var facts Facts
 	for i, step := range []struct {
 		ops    []Op
 		effect Effect
@@ -26,8 +28,11 @@ func TestAFloatingAddressIsNeverWithTwoVMs(t *testing.T) {
 		{nil, Effect{}, 5, second},
 		{[]Op{put(second, 0)}, Effect{Revokes: true}, 5, 0},
 	} {
-		if got := table.Effect(step.ops); got != step.effect {
+		if got := facts.Effect(step.ops); got != step.effect {
 			t.Errorf("step %d has the effect %+v, want %+v", i, got, step.effect)
+		}
+		for _, op := range step.ops {
+			facts.Apply(cow.Next(), &op)
 		}
 		table.edit(new(Decoder), AppendChange(nil, id.Version(i+1), step.ops...), step.floor)
 		loaded, err := LoadTable(table.Encode(), step.floor)

@@ -95,16 +95,6 @@ func (t *Table) setRule(v id.Version, name id.Group, r packedRule, lives bool) {
 	}
 }
 
-// HasRule reports whether a group has a rule at the newest version. Only the table's writer may ask, since this may build an index.
-func (t *Table) HasRule(name id.Group, rule Rule) bool {
-	g, r := t.groups.Find(name), packRule(&rule)
-	if g == nil {
-		return false
-	}
-	_, steady := g.search(r)
-	return steady || t.starting(name, g, r) != nil
-}
-
 type groupRule struct {
 	group id.Group
 	rule  packedRule

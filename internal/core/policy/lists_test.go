@@ -145,8 +145,8 @@ func TestWhatASwapDoes(t *testing.T) {
 		{[]Prefix{wide}, []Prefix{wide, narrow}, Effect{}, true},
 	} {
 		ops := ListOps(firstList, NetworksOf(c.was...), NetworksOf(c.is...))
-		if table := NewTable(); table.Effect(ops) != c.want || table.OnlyNarrows(ops) != c.narrows {
-			t.Errorf("from %v to %v: %+v, and that it only narrows is %v", c.was, c.is, table.Effect(ops), table.OnlyNarrows(ops))
+		if facts := (Facts{}); facts.Effect(ops) != c.want || facts.OnlyNarrows(ops) != c.narrows {
+			t.Errorf("from %v to %v: %+v, and that it only narrows is %v", c.was, c.is, facts.Effect(ops), facts.OnlyNarrows(ops))
 		}
 	}
 }

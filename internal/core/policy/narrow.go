@@ -20,7 +20,7 @@ func (r *Rule) Covers(s *Rule) bool {
 }
 
 // OnlyNarrows reports whether a change grants nothing but rules and entries that lie within others, which it takes from the same groups and lists.
-func (t *Table) OnlyNarrows(ops []Op) bool {
+func (f Facts) OnlyNarrows(ops []Op) bool {
 	removed := map[id.Group][]*Rule{}
 	unlisted := map[id.Group]Networks{}
 	for i := range ops {
@@ -35,7 +35,7 @@ func (t *Table) OnlyNarrows(ops []Op) bool {
 		if op.Kind == AddEntries && op.Entries.Within(unlisted[op.Group]) {
 			continue
 		}
-		if op.Kind != Renamed && t.Effect(ops[i:i+1]).Grants && (op.Kind != AddRule || !slices.ContainsFunc(removed[op.Group], func(r *Rule) bool { return r.Covers(&op.Rule) })) {
+		if op.Kind != Renamed && f.Effect(ops[i:i+1]).Grants && (op.Kind != AddRule || !slices.ContainsFunc(removed[op.Group], func(r *Rule) bool { return r.Covers(&op.Rule) })) {
 			return false
 		}
 	}

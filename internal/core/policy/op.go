@@ -224,6 +224,12 @@ func countOps(b []byte) (counts opCounts, err error) {
 	return counts, nil
 }
 
+// CheckOps returns ErrMalformed unless a Decoder would read all of the bytes.
+func CheckOps(b []byte) error {
+	_, err := countOps(b)
+	return err
+}
+
 // Decoder reads encoded ops one at a time, reusing its memory.
 type Decoder struct {
 	Version id.Version

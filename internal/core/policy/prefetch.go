@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"iter"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -70,30 +69,6 @@ func (s *Set) prefetch(edits []Edit) {
 	}
 	clear(p.tables)
 	p.tables = p.tables[:0]
-	p.read()
-}
-
-// Place is a VM's address or else a group, in a table. With neither, it is what the table's next Advance will touch.
-type Place struct {
-	Table *Table
-	Group id.Group
-	Addr  Addr
-}
-
-// Prefetch brings places into the processor's cache. It only reads.
-func Prefetch(places iter.Seq[Place]) {
-	p := prefetchers.Get().(*prefetcher)
-	defer prefetchers.Put(p)
-	for at := range places {
-		switch {
-		case at.Addr != 0:
-			p.addrs = append(p.addrs, place[Addr]{at.Table, at.Addr})
-		case at.Group != 0:
-			p.groups = append(p.groups, place[id.Group]{at.Table, at.Group})
-		default:
-			p.note(at.Table, nil, id.Forever)
-		}
-	}
 	p.read()
 }
 

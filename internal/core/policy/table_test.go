@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	. "github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -110,11 +111,6 @@ func TestAFlowPassesExactlyWhenEveryVersionOfTheWindowAllowsIt(t *testing.T) {
 			if !bytes.Equal(tables[1].Encode(), table.Encode()) {
 				t.Fatalf("seed %d, version %d: a loaded table encodes differently", seed, v)
 			}
-			for _, tb := range tables[1:] { // Replicas refuse grants by these, however they came by the window.
-				if a := Addr(1 + v%addrs); tb.RuleTurnsBeyond(1) != table.RuleTurnsBeyond(1) || tb.VMTurns(a, 5) != table.VMTurns(a, 5) {
-					t.Fatalf("seed %d, version %d: a loaded table counts other turns", seed, v)
-				}
-			}
 			image := table.Image()
 			host := id.Host(v % 3)
 			ownFacts := FactsForHost(table.Encode(), host)
@@ -202,14 +198,14 @@ func load(t *testing.T, ops []byte, floor id.Version) *Table {
 }
 
 func TestEffect(t *testing.T) {
-	table := NewTable()
+	var facts Facts
 	vm := func(host id.Host, groups ...id.Group) Op {
 		return Op{Kind: PutVM, VM: VM{ID: 1, Addr: 1, Host: host, Groups: groups}}
 	}
-	if got := table.Effect([]Op{vm(1, 1, 2)}); got != (Effect{Grants: true}) {
+	if got := facts.Effect([]Op{vm(1, 1, 2)}); got != (Effect{Grants: true}) {
 		t.Errorf("a create: %+v", got)
 	}
-	table.Apply(1, new(vm(1, 1, 2)))
+	facts.Apply(cow.Next(), new(vm(1, 1, 2)))
 	for name, c := range map[string]struct {
 		op   Op
 		want Effect
@@ -222,7 +218,7 @@ func TestEffect(t *testing.T) {
 		"add a rule":    {Op{Kind: AddRule}, Effect{Grants: true}},
 		"remove a rule": {Op{Kind: RemoveRule}, Effect{Revokes: true}},
 	} {
-		if got := table.Effect([]Op{c.op}); got != c.want {
+		if got := facts.Effect([]Op{c.op}); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
 	}

@@ -17,9 +17,7 @@ func (l *Ledger) LastCost() (hosts, deliveries int) {
 		// A change whose ops are all local still has a header, of less than one op.
 		bytes += len(e.Ops) / OpBytes * OpBytes * l.Reach(e.Tenant)
 		bytes += e.Local.sizeForAll()
-		if w := l.windows.Get(e.Tenant); w != nil { // each host that gains the tenant loads it whole
-			bytes += len(l.events.TenantsChanged) * w.encoded
-		}
+		bytes += len(l.events.TenantsChanged) * l.Facts(e.Tenant).Size() // each host that gains the tenant loads it whole
 	}
 	return hosts, bytes / OpBytes
 }

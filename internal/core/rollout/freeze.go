@@ -1,16 +1,15 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // The ledger changes its hosts and windows in place, since a copy for each command would cost too much.
-// It notes which have changed, and Freeze publishes an immutable copy of just those.
+// It notes which have changed, and Freeze publishes just those: a copy of each host, and each window itself.
 
 // published is what frozen ledgers have in place of hosts and windows.
 type published struct {
@@ -19,36 +18,13 @@ type published struct {
 	slots []id.Host
 	// A window is in rolling while it has unconfirmed changes, and that entry hides any in settled.
 	// So the large map takes one write for each rollout, and not two for each change.
-	rolling, settled cow.Map[id.Tenant, *frozenWindow]
+	rolling, settled cow.Map[id.Tenant, *window]
 }
 
 // unpublished is what has changed since the last Freeze.
 type unpublished struct {
 	hosts   map[id.Host]struct{}
-	windows []*window // those that are marked as stale
-}
-
-type frozenWindow struct {
-	floor       id.Version
-	unconfirmed []id.Version
-	pending     []pending
-	edits       int
-	members     []slot
-	before      id.Version
-	facts       []byte
-	naming      Naming
-	// live is the window's own table. Only a snapshot may read it, since only that has the ledger copy it before the next write.
-	live *policy.Table `cow:"live"`
-	// loaded is made from facts by the first reader who needs it. Few do.
-	loaded struct {
-		sync.Once
-		*policy.Table
-	} `cow:"live"`
-}
-
-func (w *frozenWindow) table() *policy.Table {
-	w.loaded.Do(func() { w.loaded.Table = must(policy.LoadTable(w.facts, w.floor)) })
-	return w.loaded.Table
+	windows []id.Tenant // those that have had a draft
 }
 
 // Freeze returns a copy of the ledger that never changes, at a cost that depends only on what has changed since the last.
@@ -62,11 +38,10 @@ func (l Writer) Freeze() *Ledger {
 			p.hosts.Delete(g, host)
 		}
 	}
-	for _, w := range l.unpublished.windows {
-		w.stale = false
-		p.putWindow(g, w.tenant, l.windows.Get(w.tenant))
+	cow.GetEach(&p.settled, l.unpublished.windows, func(t *id.Tenant) id.Tenant { return *t }, func(*id.Tenant, *window) {}) // to overlap the misses
+	for _, t := range l.unpublished.windows {
+		p.putWindow(g, t, l.windows.Get(t))
 	}
-	clear(l.unpublished.windows)
 	l.unpublished = unpublished{windows: l.unpublished.windows[:0]}
 
 	frozen := *l.ledger
@@ -81,21 +56,26 @@ func (p *published) putWindow(g cow.Generation, t id.Tenant, w *window) {
 		p.settled.Delete(g, t)
 		return
 	}
-	frozen := &frozenWindow{floor: w.table.Floor(), unconfirmed: w.unconfirmed, edits: w.edits, members: w.members, before: w.before, facts: w.facts, naming: w.naming, live: w.table}
-	w.published, w.membersShared = len(w.pending), true
-	if len(w.pending) > 0 {
-		frozen.pending = w.pending
-		p.rolling.Set(g, t, frozen)
+	if w.draft = false; len(w.pending) > 0 {
+		p.rolling.Set(g, t, w)
 	} else {
 		p.rolling.Delete(g, t)
-		p.settled.Set(g, t, frozen)
+		p.settled.Set(g, t, w)
 	}
 }
 
 // noWindow stands for that of a tenant with no facts.
-var noWindow frozenWindow
+var noWindow window
 
-func (p *published) window(t id.Tenant) *frozenWindow {
+// window returns a tenant's for reading.
+func (l *Ledger) window(t id.Tenant) *window {
+	if l.frozen {
+		return l.published.window(t)
+	}
+	return cmp.Or(l.windows.Get(t), &noWindow)
+}
+
+func (p *published) window(t id.Tenant) *window {
 	if w := p.rolling.Get(t); w != nil {
 		return w
 	}
@@ -105,7 +85,7 @@ func (p *published) window(t id.Tenant) *frozenWindow {
 	return &noWindow
 }
 
-func (p *published) windows(yield func(id.Tenant, *frozenWindow) bool) {
+func (p *published) windows(yield func(id.Tenant, *window) bool) {
 	for t, w := range p.settled.All() {
 		if p.rolling.Get(t) == nil && !yield(t, w) {
 			return
@@ -122,21 +102,31 @@ func (l *Ledger) republishHost(h *Host) {
 	l.unpublished.hosts[h.ID] = struct{}{}
 }
 
-func (l *Ledger) republishWindow(w *window) {
-	if !w.stale {
-		w.stale, l.unpublished.windows = true, append(l.unpublished.windows, w)
-	}
+// addWindow takes a draft, in place of any window that the tenant has.
+func (l *Ledger) addWindow(w *window) *window {
+	*l.windows.At(w.tenant), l.unpublished.windows = w, append(l.unpublished.windows, w.tenant)
+	return w
 }
 
-// own must come before any write to a window's table or its pending changes.
-func (l *Ledger) own(w *window) {
-	l.republishWindow(w)
-	if w.snapshots != l.snapshots {
-		w.table, w.snapshots = w.table.Clone(), l.snapshots
+// edit returns a tenant's window for writing, or nil if it has none.
+func (l *Ledger) edit(t id.Tenant) *window {
+	w := l.windows.Get(t)
+	if w == nil {
+		return nil
 	}
+	if w.draft {
+		w.built = builtTable{}
+		return w
+	}
+	w = &window{windowState: w.windowState}
+	w.draft, w.gen, w.published, w.membersShared = true, cow.Next(), len(w.pending), true
+	if w.recent != nil {
+		w.recent = new(*w.recent)
+	}
+	return l.addWindow(w)
 }
 
-// ownPending must also come before a write to the pending changes from an index on. An append needs none.
+// ownPending must come before a write to the pending changes from an index on. An append needs none.
 func (w *window) ownPending(from int) {
 	if from < w.published {
 		w.pending, w.published = slices.Clone(w.pending), 0
@@ -159,15 +149,5 @@ func (w *window) listUnconfirmed() {
 	w.unconfirmed = make([]id.Version, len(w.pending))
 	for i := range w.pending {
 		w.unconfirmed[i] = w.pending[i].Version
-	}
-}
-
-// appendFacts follows edits of the table. It starts afresh once the edits outweigh the rest, so each costs about twice its size.
-func (w *window) appendFacts(v id.Version, ops []policy.Op) {
-	const slack = 256 // bytes
-	w.facts = policy.AppendChange(w.facts, v, ops...)
-	if len(w.facts) > 2*w.encoded+slack {
-		w.facts = w.table.Encode()
-		w.encoded = len(w.facts)
 	}
 }

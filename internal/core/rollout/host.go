@@ -211,7 +211,7 @@ func (l *Ledger) insert(h *Host) {
 	h.slot = slot(len(l.slots))
 	l.slots, l.hosts[h.ID] = append(l.slots, h), h
 	l.published.slots = append(l.published.slots, h.ID)
-	l.hold(l.windows.Get(id.Fleet), h, +1)
+	l.hold(l.edit(id.Fleet), h, +1)
 	l.republishHost(h)
 }
 
@@ -236,7 +236,7 @@ func (l Writer) RemoveHost(host id.Host) error {
 		return ErrNeededSeat
 	}
 	l.setExpected(h, 0)
-	l.hold(l.windows.Get(id.Fleet), h, -1)
+	l.hold(l.edit(id.Fleet), h, -1)
 	l.giveNAT(h, 0, 0)
 	delete(l.hosts, host)
 	l.slots[h.slot] = nil
@@ -328,7 +328,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	if h.Tunnel != j.Tunnel {
 		h.RoutedAt = l.version
 		for _, t := range h.tenants {
-			l.open(l.windows.Get(t))
+			l.open(t)
 		}
 	}
 	l.setExpected(h, 0)

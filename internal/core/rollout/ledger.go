@@ -58,12 +58,13 @@ type working struct {
 
 	// Derived, and local to this replica.
 	unpublished unpublished
-	snapshots   uint64  // how many have been taken
 	slots       []*Host // nil where a host was removed
-	rolling     map[id.Tenant]*window
+	rolling     map[id.Tenant]struct{}
 	dateMS      int64 // of the present command
 	events      Events
 	scoper      scoper
+	prefetcher  prefetcher
+	listed      []slot
 	crossings   []crossing
 	drafted     localDraft
 }
@@ -81,10 +82,9 @@ func (l Writer) Ledger() *Ledger { return l.ledger }
 func NewLedger() Writer {
 	l := &Ledger{revision: revision.Current, working: &working{
 		hosts:   map[id.Host]*Host{},
-		rolling: map[id.Tenant]*window{},
+		rolling: map[id.Tenant]struct{}{},
 	}}
-	*l.windows.At(id.Fleet) = newWindow(id.Fleet, policy.NewTable())
-	l.republishWindow(l.windows.Get(id.Fleet))
+	l.addWindow(newWindow(id.Fleet))
 	return Writer{l}
 }
 
@@ -158,14 +158,13 @@ func (l Writer) AwaitNetwork() { l.fleetBarrier() }
 
 // fleetBarrier makes this version one that every host must acknowledge.
 func (l *Ledger) fleetBarrier() {
-	w := l.windows.Get(id.Fleet)
+	w := l.edit(id.Fleet)
 	if n := len(w.pending); n > 0 && w.pending[n-1].Version == l.version {
 		return
 	}
-	l.own(w)
 	w.addPending(pending{Version: l.version, DateMS: l.dateMS, Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
 	l.wake(w, &w.pending[len(w.pending)-1])
-	l.rolling[id.Fleet] = w
+	l.rolling[id.Fleet] = struct{}{}
 }
 
 // Tenants lists the tenants that have facts, in order.

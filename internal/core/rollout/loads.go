@@ -87,7 +87,7 @@ func (t *Tracker) StillLoads(now time.Time, s int32, after time.Duration) bool {
 // loaders yields the hosts that hold a grant's barrier because they are loading the tenant, or cannot say which they are.
 // None does for longer than a dead host could: it starts none of the tenant's VMs meanwhile, so it denies nothing that is granted.
 // But the VMs of a tenant that it has shed are running, as are those that it kept off the network through a restore's hold. Those loads are awaited to the end.
-func (t *Tracker) loaders(now time.Time, of id.Tenant, w *frozenWindow, version id.Version) iter.Seq[slot] {
+func (t *Tracker) loaders(now time.Time, of id.Tenant, w *window, version id.Version) iter.Seq[slot] {
 	restoring := w.find(t.ledger.RestoredAt()) != nil
 	return func(yield func(slot) bool) {
 		fresh := t.Age(now, version) < timing.Lease // a slow host may have said only just now that it is loading

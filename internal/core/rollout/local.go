@@ -24,27 +24,33 @@ type crossing struct {
 	narrowed bool
 }
 
-// countForm takes note of a form of a VM that enters the window, or leaves it.
-func (l *Ledger) countForm(w *window, vm *policy.VM, delta int) {
-	for host := range vm.Hosts {
-		l.countFormOn(w, l.hosts[host], vm.Groups, delta)
+// count takes note of a presence that enters the window, or leaves it.
+func (l *Ledger) count(w *window, p *presence, delta int32) {
+	if p.empty() {
+		return
+	}
+	for host := range p.vm.Hosts {
+		h := l.hosts[host]
+		l.prefetcher.readCounts(w, h, p)
+		if !p.onlyGroups {
+			l.hold(w, h, delta)
+		}
+		l.countMembers(w, h, p.vm.Groups, delta)
 	}
 }
 
-func (l *Ledger) countFormOn(w *window, h *Host, groups []id.Group, delta int) {
-	l.hold(w, h, delta)
+func (l *Ledger) countMembers(w *window, h *Host, groups []id.Group, delta int32) {
 	for _, g := range groups {
-		if w.countMember(g, h.slot, int32(delta)) {
-			l.crossings = append(l.crossings, crossing{g, h.slot, delta < 0 && len(w.hostsOf(g)) == l.narrowGroup()})
+		if w.index.count(hostsOf(g), uint32(h.slot), delta) {
+			l.crossings = append(l.crossings, crossing{g, h.slot, delta < 0 && w.index.size(hostsOf(g), l.narrowGroup()) == l.narrowGroup()})
 		}
 	}
 }
 
-func (w *window) hostsOf(target id.Group) []slot {
-	if g := w.groups.Get(target); g != nil {
-		return g.hosts
-	}
-	return nil
+// listHosts returns those of a group. The list is valid until the next call.
+func (l *Ledger) listHosts(w *window, g id.Group) []slot {
+	l.listed = appendSet(l.listed[:0], &w.index, hostsOf(g))
+	return l.listed
 }
 
 // split encodes the ops, if any, that the window has just taken in, and uses up its crossings.
@@ -53,9 +59,9 @@ func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, _ Local) {
 	isIngress := func(op *policy.Op) bool {
 		return (op.Kind == policy.AddRule || op.Kind == policy.RemoveRule) && op.Rule.Direction == policy.Ingress
 	}
-	common = policy.AppendChange(make([]byte, 0, 64), l.version)
+	common = policy.AppendChange(make([]byte, 0, usualChangeSize), l.version)
 	for len(ops) > 0 {
-		if !isIngress(&ops[0]) || len(w.hostsOf(ops[0].Group)) > l.narrowGroup() {
+		if !isIngress(&ops[0]) || w.index.size(hostsOf(ops[0].Group), l.narrowGroup()) > l.narrowGroup() {
 			common, ops = policy.AppendOp(common, &ops[0]), ops[1:]
 			continue
 		}
@@ -63,7 +69,7 @@ func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, _ Local) {
 		for n < len(ops) && isIngress(&ops[n]) && ops[n].Group == ops[0].Group {
 			n++
 		}
-		local.add(l.version, w.hostsOf(ops[0].Group), ops[:n]...)
+		local.add(l.version, l.listHosts(w, ops[0].Group), ops[:n]...)
 		ops = ops[n:]
 	}
 	slices.SortFunc(l.crossings, func(a, b crossing) int { return cmp.Compare(a.group, b.group) })
@@ -81,14 +87,14 @@ func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, _ Local) {
 // resend puts right the hosts that crossed one group's edge.
 func (l *Ledger) resend(w *window, crossed []crossing, common []byte, local *localDraft) []byte {
 	target := crossed[0].group
-	forget, holders := policy.Op{Kind: policy.ClearIngress, Group: target}, w.hostsOf(target)
+	forget := policy.Op{Kind: policy.ClearIngress, Group: target}
 	var gained, lost []slot
 	if slices.ContainsFunc(crossed, func(c crossing) bool { return c.narrowed }) {
 		// Hosts with no member have rules from when it was wide, and would never hear of their removal.
-		common, gained, crossed = policy.AppendOp(common, &forget), holders, nil
+		common, gained, crossed = policy.AppendOp(common, &forget), l.listHosts(w, target), nil
 	}
 	for _, c := range crossed {
-		if _, holds := slices.BinarySearch(holders, c.host); holds {
+		if w.index.has(hostsOf(target), uint32(c.host)) {
 			gained = append(gained, c.host)
 		} else {
 			lost = append(lost, c.host)
@@ -99,11 +105,10 @@ func (l *Ledger) resend(w *window, crossed []crossing, common []byte, local *loc
 		return common
 	}
 	ops := policy.AppendChange(local.ops, l.version, forget)
-	for _, r := range w.table.NewestRules(target) {
-		if r.Direction == policy.Ingress {
-			ops = policy.AppendOp(ops, &policy.Op{Kind: policy.AddRule, Group: target, Rule: r, Expires: w.table.Deadline(target, r)})
-		}
-	}
+	w.facts.Rules(target, policy.Ingress, func(r policy.Rule, deadline policy.Time) bool {
+		ops = policy.AppendOp(ops, &policy.Op{Kind: policy.AddRule, Group: target, Rule: r, Expires: deadline})
+		return true
+	})
 	local.extend(gained, ops)
 	return common
 }

@@ -14,15 +14,7 @@ type Naming struct {
 }
 
 // Naming returns a tenant's.
-func (l *Ledger) Naming(t id.Tenant) Naming {
-	if l.frozen {
-		return l.published.window(t).naming
-	}
-	if w := l.windows.Get(t); w != nil {
-		return w.naming
-	}
-	return Naming{}
-}
+func (l *Ledger) Naming(t id.Tenant) Naming { return l.window(t).naming }
 
 func (l *Ledger) noteRename(w *window) {
 	w.naming.RenamedAt = l.version
@@ -31,7 +23,7 @@ func (l *Ledger) noteRename(w *window) {
 // nameGroups wakes the tenant's hosts, since one of them is waiting for this version.
 func (l *Ledger) nameGroups(t id.Tenant) {
 	if w := l.windows.Get(t); t != id.Fleet && w != nil && w.naming.GroupsSince == 0 {
-		w.naming.GroupsSince = l.version
-		l.open(w)
+		l.edit(t).naming.GroupsSince = l.version
+		l.open(t)
 	}
 }

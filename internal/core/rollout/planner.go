@@ -96,7 +96,7 @@ func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 func (p *Planner) Refused(now time.Time) { p.repeatAt = cmp.Or(p.repeatAt, now.Add(timing.Retry)) }
 
 // look reports whether the advance should be proposed.
-func (v *watch) look(now time.Time, t *Tracker, w *frozenWindow) bool {
+func (v *watch) look(now time.Time, t *Tracker, w *window) bool {
 	was, first := v.Advance, &w.pending[0]
 	v.revoker, v.opener = v.clear(t, w), v.open(now, t, w)
 	moves := v.Cleared > w.floor || first.FloorAt != 0 && v.Opened >= first.FloorAt
@@ -106,7 +106,7 @@ func (v *watch) look(now time.Time, t *Tracker, w *frozenWindow) bool {
 }
 
 // clear moves Cleared over the revocations that have passed their barriers, and returns what holds the next.
-func (v *watch) clear(t *Tracker, w *frozenWindow) blocker {
+func (v *watch) clear(t *Tracker, w *window) blocker {
 	i, _ := slices.BinarySearchFunc(w.pending, max(v.Cleared, w.floor)+1, byVersion)
 	for ; i < len(w.pending); i++ {
 		p := &w.pending[i]
@@ -122,7 +122,7 @@ func (v *watch) clear(t *Tracker, w *frozenWindow) blocker {
 
 // open moves Opened over the floors that have reached their grants' hosts, and returns what holds the next.
 // Grants are confirmed in order, since a later one may concern no host only because an earlier one allows the same.
-func (v *watch) open(now time.Time, t *Tracker, w *frozenWindow) blocker {
+func (v *watch) open(now time.Time, t *Tracker, w *window) blocker {
 	for i := 0; i < len(w.pending) && w.pending[i].Version <= w.floor; i++ {
 		p := &w.pending[i]
 		if p.FloorAt <= v.Opened {
@@ -143,7 +143,7 @@ func (v *watch) open(now time.Time, t *Tracker, w *frozenWindow) blocker {
 }
 
 // blocker finds a host that a change concerns, and that has yet to acknowledge a version. It searches from an index, and then round.
-func (v *watch) blocker(t *Tracker, w *frozenWindow, p *pending, version id.Version, from int) blocker {
+func (v *watch) blocker(t *Tracker, w *window, p *pending, version id.Version, from int) blocker {
 	if version <= v.everywhere {
 		return noBlocker
 	}

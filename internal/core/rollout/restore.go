@@ -25,8 +25,8 @@ func (l Writer) Restore(epoch id.Epoch, atLeast id.Version) {
 		l.republishHost(h)
 	}
 	l.restorations = append(l.restorations, restoration{Backup: backup, At: l.version})
-	for _, w := range l.rolling { // their waits begin again, however old the backup
-		l.own(w)
+	for t := range l.rolling { // their waits begin again, however old the backup
+		w := l.edit(t)
 		w.ownPending(0)
 		for i := range w.pending {
 			w.pending[i].DateMS = l.dateMS
@@ -35,7 +35,7 @@ func (l Writer) Restore(epoch id.Epoch, atLeast id.Version) {
 	l.replaceSecretAfterRestore()
 	// To its hosts a tenant's backup is one more change, which may grant anything.
 	for _, t := range l.Tenants() {
-		l.open(l.windows.Get(t))
+		l.open(t)
 	}
 }
 

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -23,14 +22,18 @@ type scope struct {
 type scoper struct {
 	scope
 	limit int // of hosts, past which the scope is all
-	// A slot or a group that bears the present mark has been added.
-	mark  uint64
-	marks []uint64
-
-	prefetched int // keeps the compiler from dropping the reads ahead
+	// A slot that bears the present mark has been added, and so have the hosts of each of groups.
+	mark   uint64
+	marks  []uint64
+	groups map[id.Group]struct{}
 }
 
 func (s *scoper) begin(slots, limit int) {
+	const fewGroups = 8 // A map of more takes longer to clear than to make.
+	if s.groups == nil || len(s.groups) > fewGroups {
+		s.groups = map[id.Group]struct{}{}
+	}
+	clear(s.groups)
 	s.mark++
 	s.scope, s.limit, s.marks = scope{hosts: s.hosts[:0]}, limit, Grown(s.marks, slot(slots))
 }
@@ -49,39 +52,34 @@ func (s *scoper) add(host slot) {
 	}
 }
 
-func (s *scoper) addGroup(g *group) {
-	if g == nil || g.mark == s.mark {
-		return
+// addGroup adds the hosts of a group, and reports whether it has any.
+func (s *scoper) addGroup(w *window, g id.Group) (hasHosts bool) {
+	if _, added := s.groups[g]; added || s.all {
+		return true
 	}
-	g.mark, s.all = s.mark, s.all || len(g.hosts) > s.limit
-	for i := 0; i < len(g.hosts) && !s.all; i++ {
-		s.add(g.hosts[i])
+	size := w.index.size(hostsOf(g), s.limit)
+	if size == 0 {
+		return false
 	}
+	s.groups[g], s.all = struct{}{}, size > s.limit
+	w.index.runs(hostsOf(g), func(hosts run) bool {
+		for i := 0; i < hosts.len() && !s.all; i++ {
+			s.add(slot(hosts.at(i)))
+		}
+		return !s.all
+	})
+	return true
 }
 
-// addAdmitting adds the groups whose ingress rules admit a group. Each is three cache misses away, so the misses of several are overlapped.
-func (s *scoper) addAdmitting(w *window, peer *group) {
-	var room [16]*group
-	for some := range slices.Chunk(peer.admittedBy, len(room)) {
-		if s.all {
-			return
+// concernGroups adds the hosts of each group of a set.
+func (l *Ledger) concernGroups(w *window, groups set) {
+	w.index.runs(groups, func(r run) bool {
+		l.prefetcher.readHosts(w, r)
+		for i := 0; i < r.len() && !l.scoper.all; i++ {
+			l.scoper.addGroup(w, id.Group(r.at(i)))
 		}
-		for _, a := range some {
-			s.prefetched += int(w.groups.Peek(a.group))
-		}
-		groups := room[:len(some)]
-		for i, a := range some {
-			groups[i] = w.groups.Get(a.group)
-		}
-		for _, g := range groups {
-			if g != nil && len(g.hosts) > 0 {
-				s.prefetched += int(g.mark) + int(g.hosts[0]+g.hosts[len(g.hosts)/2]+g.hosts[len(g.hosts)-1])
-			}
-		}
-		for _, g := range groups {
-			s.addGroup(g)
-		}
-	}
+		return !l.scoper.all
+	})
 }
 
 // Grown returns the slice, made long enough to have the slot.
@@ -89,96 +87,14 @@ func Grown[T any](s []T, slot int32) []T {
 	return append(s, make([]T, max(0, int(slot)+1-len(s)))...)
 }
 
-// group is where a security group reaches. Its rules are those of the newest version.
-type group struct {
-	hosts   []slot  // those with a member at any version of the window, in order
-	members []int32 // their forms on each of those
-	egress  []policy.Rule
-	// admittedBy are the groups that have ingress rules whose peer this is, in order.
-	admittedBy []admitter
-	mark       uint64
-}
-
-type admitter struct {
-	group id.Group
-	rules int32
-}
-
 // everywhere is the egress rule that makes all others redundant.
 var everywhere = policy.Rule{Direction: policy.Egress, Proto: policy.AnyProto, Hi: 65535}
 
-// editGroup keeps only the groups that have something to say.
-func (w *window) editGroup(target id.Group, edit func(*group)) {
-	g := w.groups.Get(target)
-	if g == nil {
-		g = new(group)
-		*w.groups.At(target) = g
+// concern adds the hosts of an edit to the scope. It comes before the edit, and was is the form of a VM that this ends.
+func (l *Ledger) concern(w *window, op *policy.Op, was *policy.VM) {
+	if l.scoper.all {
+		return
 	}
-	edit(g)
-	if len(g.hosts)+len(g.egress)+len(g.admittedBy) == 0 {
-		w.groups.Remove(target)
-	}
-}
-
-// countMember reports whether that was the host's first member, or its last.
-func (w *window) countMember(target id.Group, host slot, delta int32) (crossed bool) {
-	w.editGroup(target, func(g *group) {
-		i, known := slices.BinarySearch(g.hosts, host)
-		if !known {
-			g.hosts, g.members = slices.Insert(g.hosts, i, host), slices.Insert(g.members, i, 0)
-		}
-		g.members[i] += delta
-		if g.members[i] == 0 {
-			g.hosts, g.members = slices.Delete(g.hosts, i, i+1), slices.Delete(g.members, i, i+1)
-			crossed = true
-		}
-		crossed = crossed || !known
-	})
-	return crossed
-}
-
-// indexRule takes in a rule that a group has gained or lost.
-func (w *window) indexRule(owner id.Group, r policy.Rule, held bool) {
-	if r.Direction == policy.Egress {
-		w.editGroup(owner, func(g *group) { g.egress = setRule(g.egress, r, held) })
-	} else if r.Peer != 0 {
-		w.editGroup(r.Peer, func(g *group) {
-			i, known := slices.BinarySearchFunc(g.admittedBy, owner, func(a admitter, g id.Group) int { return cmp.Compare(a.group, g) })
-			switch {
-			case !known:
-				g.admittedBy = slices.Insert(g.admittedBy, i, admitter{owner, 1})
-			case held:
-				g.admittedBy[i].rules++
-			case g.admittedBy[i].rules > 1:
-				g.admittedBy[i].rules--
-			default:
-				g.admittedBy = slices.Delete(g.admittedBy, i, i+1)
-			}
-		})
-	}
-}
-
-func setRule(sorted []policy.Rule, r policy.Rule, held bool) []policy.Rule {
-	switch i, found := slices.BinarySearchFunc(sorted, r, policy.Rule.Compare); {
-	case held && !found:
-		return slices.Insert(sorted, i, r)
-	case !held && found:
-		return slices.Delete(sorted, i, i+1)
-	}
-	return sorted
-}
-
-// indexRules takes in those of a window that has just been loaded.
-func (w *window) indexRules() {
-	for g := range w.table.Groups() {
-		for _, r := range w.table.NewestRules(g) {
-			w.indexRule(g, r, true)
-		}
-	}
-}
-
-// concern adds the hosts of an edit to the scope, and takes an edit of rules into the index. It comes before the table's edit.
-func (l *Ledger) concern(w *window, op *policy.Op) {
 	if op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock || op.Kind == policy.Renamed {
 		l.scoper.all = true // A block is of every VM, and any VM may use a name.
 		return
@@ -188,18 +104,12 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 		return
 	}
 	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {
-		g := w.groups.Get(op.Group)
-		l.scoper.addGroup(g)
-		if op.Rule.Direction == policy.Egress && g != nil && len(g.hosts) > 0 {
+		if hasHosts := l.scoper.addGroup(w, op.Group); hasHosts && op.Rule.Direction == policy.Egress {
 			l.concernResponders(w, &op.Rule)
-		}
-		// An edit may add a rule that is there already, to change when it expires.
-		if held := op.Kind == policy.AddRule; held != w.table.HasRule(op.Group, op.Rule) {
-			w.indexRule(op.Group, op.Rule, held)
 		}
 		return
 	}
-	was, is := w.table.Newest(op.VM.Addr), op.VM
+	is := op.VM
 	if op.Kind == policy.DeleteVM {
 		is = policy.VM{}
 	}
@@ -213,14 +123,8 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 
 // concernUsers adds the hosts of the groups whose rules name an address list. A list holds no VM, so no other host judges by it.
 func (l *Ledger) concernUsers(w *window, list id.Group) {
-	if peer := w.groups.Get(list); peer != nil {
-		l.scoper.addAdmitting(w, peer)
-	}
-	for _, g := range w.groups.All() {
-		if slices.ContainsFunc((*g).egress, func(r policy.Rule) bool { return r.Peer == list }) {
-			l.scoper.addGroup(*g)
-		}
-	}
+	l.concernGroups(w, admitting(list))
+	l.concernGroups(w, sendingTo(list))
 }
 
 // concernHostsOf adds both hosts of a VM that is moving, since either may be the one that judges its flows.
@@ -233,8 +137,8 @@ func (l *Ledger) concernHostsOf(vm *policy.VM) {
 // sendsEverywhereForGood reports whether a group makes its members' other egress rules redundant until a later change.
 // A rule that expires does not, since hosts end it by themselves, and then judge by whatever else they have been told.
 func (w *window) sendsEverywhereForGood(target id.Group) bool {
-	g := w.groups.Get(target)
-	return g != nil && slices.Contains(g.egress, everywhere) && w.table.Deadline(target, everywhere) == 0
+	deadline, held := w.facts.Rule(target, everywhere)
+	return held && deadline == 0
 }
 
 func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
@@ -244,13 +148,15 @@ func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
 	}
 	sameEgress := slices.ContainsFunc(was, w.sendsEverywhereForGood) && slices.ContainsFunc(is, w.sendsEverywhereForGood)
 	for _, target := range slices.Concat(was, is) {
-		g := w.groups.Get(target)
-		if g == nil || slices.Contains(was, target) == slices.Contains(is, target) {
+		if slices.Contains(was, target) == slices.Contains(is, target) {
 			continue
 		}
-		l.scoper.addAdmitting(w, g)
-		for i := 0; i < len(g.egress) && !sameEgress && !l.scoper.all; i++ {
-			l.concernResponders(w, &g.egress[i])
+		l.concernGroups(w, admitting(target))
+		if !sameEgress {
+			w.facts.Rules(target, policy.Egress, func(r policy.Rule, _ policy.Time) bool {
+				l.concernResponders(w, &r)
+				return !l.scoper.all
+			})
 		}
 	}
 }
@@ -260,9 +166,9 @@ func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
 	overlaps := func(pool policy.Prefix) bool { return pool.Contains(r.CIDR.Addr) || r.CIDR.Contains(pool.Addr) }
 	switch {
 	case r.Peer != 0:
-		l.scoper.addGroup(w.groups.Get(r.Peer))
+		l.scoper.addGroup(w, r.Peer)
 	case r.CIDR.Bits == 32:
-		if vm := w.table.Newest(r.CIDR.Addr); vm.ID != 0 {
+		if vm := w.facts.VM(r.CIDR.Addr); vm.ID != 0 {
 			l.concernHostsOf(&vm)
 		}
 	case slices.ContainsFunc(l.network.Pools, overlaps):

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -196,32 +195,5 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 	}
 	if narrow < changes/5 {
 		t.Errorf("only %d of %d changes concerned under half of the tenant's hosts", narrow, changes)
-	}
-}
-
-// The edits also add rules that are there already, and remove ones that are not.
-func TestTheIndexOfRulesIsThatOfALoadedLedger(t *testing.T) {
-	r, l := rand.New(rand.NewPCG(1, 0)), NewLedger()
-	for step := range 2000 {
-		ops := make([]policy.Op, 1+r.IntN(3))
-		for i := range ops {
-			rule := policy.Rule{Direction: policy.Ingress, Proto: policy.UDP, Hi: uint16(r.IntN(3)), Peer: id.Group(1 + r.IntN(2))}
-			ops[i] = policy.Op{Kind: []policy.OpKind{policy.AddRule, policy.RemoveRule}[r.IntN(2)], Group: id.Group(1 + r.IntN(3)), Rule: rule}
-		}
-		l.Next()
-		l.Change(tenant, ops)
-		loaded := must(LoadLedger(l.Snapshot()(), l.Revision()))
-		for peer := range id.Group(3) {
-			admitters := func(l Writer) []admitter {
-				return cmp.Or(l.windows.Get(tenant).groups.Get(peer), &group{}).admittedBy
-			}
-			if !slices.Equal(admitters(l), admitters(loaded)) {
-				t.Fatalf("at step %d group %d is admitted by %v, want %v", step, peer, admitters(l), admitters(loaded))
-			}
-		}
-		if r.IntN(8) == 0 {
-			v := l.Next()
-			l.Apply(&Command{Advances: []Advance{{Tenant: tenant, Cleared: v, Opened: v}}})
-		}
 	}
 }

@@ -46,7 +46,7 @@ type storedWindow struct {
 	Facts   []byte     `cbor:"3,keyasint,omitempty"`
 	Pending []pending  `cbor:"4,keyasint,omitempty"`
 	Naming  Naming     `cbor:"5,keyasint,omitzero"`
-	table   *policy.Table
+	window  *window
 }
 
 var storedDecoding = must(cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode())
@@ -68,7 +68,6 @@ func (l Writer) Snapshot() func() []byte {
 	}
 	s.ReloadAt, s.Rotation, s.Network.Secrets = l.reloadAt, l.rotation, policy.Secrets{}
 	p := l.Freeze().published
-	l.snapshots++
 	return func() []byte {
 		s := s
 		s.Hosts, s.Windows = make([]Host, 0, p.hosts.Len()), make([]storedWindow, 0, p.settled.Len()+p.rolling.Len())
@@ -76,14 +75,14 @@ func (l Writer) Snapshot() func() []byte {
 			s.Hosts = append(s.Hosts, *h)
 		}
 		for t, w := range p.windows {
-			s.Windows = append(s.Windows, storedWindow{Tenant: t, Pending: w.pending, Naming: w.naming, table: w.live})
+			s.Windows = append(s.Windows, storedWindow{Tenant: t, Floor: w.floor, Pending: w.pending, Naming: w.naming, window: w})
 		}
 		slices.SortFunc(s.Hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(s.Windows, func(a, b storedWindow) int { return cmp.Compare(a.Tenant, b.Tenant) })
 		size := 128 * len(s.Hosts) // a guess, so that the buffer seldom has to grow
 		for i := range s.Windows {
 			w := &s.Windows[i]
-			w.Floor, w.Facts = w.table.Floor(), w.table.Encode()
+			w.Facts = w.window.encode()
 			size += 32*(1+len(w.Pending)) + len(w.Facts)
 		}
 		out := bytes.NewBuffer(make([]byte, 0, size))
@@ -112,12 +111,29 @@ func readLedger(data []byte, at revision.Number) (Writer, []storedWindow, error)
 	return l, s.Windows, nil
 }
 
-// CheckLedger is LoadLedger, but drops each window once it has been read.
+// CheckLedger is LoadLedger, but only checks the windows.
 func CheckLedger(data []byte, at revision.Number) (Writer, error) {
+	l, _, err := readChecked(data, at)
+	return l, err
+}
+
+func readChecked(data []byte, at revision.Number) (Writer, []storedWindow, error) {
 	l, windows, err := readLedger(data, at)
 	errs := make([]error, len(windows))
-	parallel.For(len(windows), func(i int) { errs[i] = windows[i].blame(l.loadWindow(&windows[i]).err) })
-	return l, cmp.Or(err, cmp.Or(errs...))
+	parallel.For(len(windows), func(i int) { errs[i] = windows[i].blame(l.checkFacts(windows[i].Facts)) })
+	return l, windows, cmp.Or(err, cmp.Or(errs...))
+}
+
+func (l *Ledger) checkFacts(ops []byte) error {
+	var d policy.Decoder
+	for d.Reset(ops); d.Next(); {
+		for host := range d.Op.VM.Hosts {
+			if d.Op.Kind == policy.PutVM && l.hosts[host] == nil {
+				return fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, host)
+			}
+		}
+	}
+	return policy.CheckOps(ops)
 }
 
 func (s *storedWindow) blame(err error) error {
@@ -129,67 +145,66 @@ func (s *storedWindow) blame(err error) error {
 
 // LoadLedger reads what Snapshot encoded at a revision.
 func LoadLedger(data []byte, at revision.Number) (Writer, error) {
-	l, windows, err := readLedger(data, at)
+	l, windows, err := readChecked(data, at)
 	if err != nil {
 		return Writer{}, err
 	}
-	loaded := make([]loadedWindow, len(windows))
-	parallel.For(len(loaded), func(i int) { loaded[i] = l.loadWindow(&windows[i]) })
-	for i, w := range loaded {
-		if w.err != nil {
-			return Writer{}, windows[i].blame(w.err)
-		}
-		*l.windows.At(w.tenant) = w.window
-		l.republishWindow(w.window)
+	parallel.For(len(windows), func(i int) { windows[i].window = l.loadWindow(&windows[i]) })
+	for _, s := range windows {
+		w := l.addWindow(s.window)
 		if len(w.pending) > 0 {
-			l.rolling[w.tenant] = w.window
+			l.rolling[w.tenant] = struct{}{}
 		}
-		for _, h := range w.forms {
-			l.hold(w.window, h, +1)
+		for _, member := range w.members {
+			l.setTenant(l.slots[member], w.tenant, true)
 		}
 	}
 	return l, nil
 }
 
-// loadedWindow is a window that the ledger and its hosts have yet to take in.
-type loadedWindow struct {
-	*window
-	forms []*Host // the host of each form of a VM
-	err   error
-}
-
-func (l *Ledger) loadWindow(s *storedWindow) loadedWindow {
-	table, err := policy.LoadTable(s.Facts, s.Floor)
-	if err != nil {
-		return loadedWindow{err: err}
+// loadWindow returns a draft that the ledger and its hosts have yet to take in. It writes to neither.
+func (l *Ledger) loadWindow(s *storedWindow) *window {
+	w := l.windows.Get(s.Tenant) // The fleet's has the hosts already.
+	if w == nil {
+		w = newWindow(s.Tenant)
 	}
-	w := loadedWindow{window: l.windows.Get(s.Tenant), forms: make([]*Host, 0, table.Len())}
-	if w.window == nil {
-		w.window = newWindow(s.Tenant, nil)
-	}
-	w.table, w.pending, w.facts, w.encoded = table, s.Pending, s.Facts, len(s.Facts)
-	w.naming = s.Naming
+	w.floor, w.pending, w.naming = s.Floor, s.Pending, s.Naming
 	w.listUnconfirmed()
 	for i, p := range w.pending {
 		w.edits, w.pending[i].scope = w.edits+p.Edits, &scope{all: true}
 	}
-	// Encode writes one PutVM for each form of a VM in the window.
 	var d policy.Decoder
 	for d.Reset(s.Facts); d.Next(); {
-		if d.Op.Kind != policy.PutVM {
-			continue
-		}
-		for host := range d.Op.VM.Hosts {
-			h := l.hosts[host]
-			if h == nil {
-				return loadedWindow{err: fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, host)}
-			}
-			w.forms = append(w.forms, h)
-			for _, g := range d.Op.VM.Groups {
-				w.countMember(g, h.slot, +1)
-			}
+		op := &d.Op
+		replaced := w.replaced(op)
+		ends, starts := presences(op, &replaced)
+		if l.loadCount(w, &starts, +1); d.Version > w.floor {
+			w.beginChange(d.Version)
+			w.apply(op, &ends)
+		} else {
+			w.setFact(op)
+			l.loadCount(w, &ends, -1)
 		}
 	}
-	w.indexRules()
+	if w.recent != nil {
+		w.recent.ops = slices.Clone(policy.After(s.Facts, w.floor))
+	}
+	w.members = appendSet[slot](nil, &w.index, holders)
 	return w
+}
+
+// loadCount is count, but tells the hosts and the events nothing.
+func (l *Ledger) loadCount(w *window, p *presence, delta int32) {
+	if p.empty() {
+		return
+	}
+	for host := range p.vm.Hosts {
+		at := uint32(l.hosts[host].slot)
+		if !p.onlyGroups {
+			w.index.count(holders, at, delta)
+		}
+		for _, g := range p.vm.Groups {
+			w.index.count(hostsOf(g), at, delta)
+		}
+	}
 }

@@ -10,9 +10,9 @@ edits:
       early []policy.Addr
   - file: internal/core/rollout/window.go
     old: |
-      w.table.Apply(l.version, op)
+      w.apply(op, &ends)
     new: |
-      w.table.Apply(l.version, op)
+      w.apply(op, &ends)
       if op.Kind == policy.DeleteVM { l.early = append(l.early, op.VM.Addr) }
   - file: internal/core/rollout/window.go
     old: |

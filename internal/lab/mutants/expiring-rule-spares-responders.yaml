@@ -12,6 +12,6 @@ tests:
 edits:
   - file: internal/core/rollout/scope.go
     old: |
-      && w.table.Deadline(target, everywhere) == 0
+      return held && deadline == 0
     new: |
-      
+      return held && deadline >= 0

@@ -3,6 +3,6 @@ sim: One firewall
 edits:
   - file: internal/core/rollout/scope.go
     old: |
-      l.scoper.addAdmitting(w, g)
+      l.concernGroups(w, admitting(target))
     new: |
       

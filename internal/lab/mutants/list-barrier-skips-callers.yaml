@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/rollout/scope.go
     old: |
-      if slices.ContainsFunc((*g).egress, func(r policy.Rule) bool { return r.Peer == list }) {
+      l.concernGroups(w, sendingTo(list))
     new: |
-      if false {
+      

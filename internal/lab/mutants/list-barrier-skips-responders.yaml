@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/rollout/scope.go
     old: |
-      if peer := w.groups.Get(list); peer != nil {
+      l.concernGroups(w, admitting(list))
     new: |
-      if peer := w.groups.Get(list); peer != nil && false {
+      

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/rollout/local.go
     old: |
-      l.countFormOn(w, l.hosts[host], vm.Groups, delta)
+      l.countMembers(w, h, p.vm.Groups, delta)
     new: |
-      l.countFormOn(w, l.hosts[host], map[bool][]id.Group{true: vm.Groups}[host == vm.Host], delta)
+      l.countMembers(w, h, map[bool][]id.Group{true: p.vm.Groups}[host == p.vm.Host], delta)

@@ -65,7 +65,7 @@ func (w *write) change(c *change.Change) *model.Error {
 // Only grants add such steps, so only they are refused. A turn is a version of the window that changes a group's rules, or a VM.
 const (
 	// Each group may have OwnRuleTurns. Beyond those, a tenant's groups share SharedRuleTurns, since one VM may be in them all.
-	OwnRuleTurns, SharedRuleTurns = 16, 1024
+	OwnRuleTurns, SharedRuleTurns = rollout.OwnRuleTurns, 1024
 	// After MaxVMTurns, a VM joins no group that has a rule or is named by one.
 	MaxVMTurns = 256
 )
@@ -79,7 +79,7 @@ func (w *write) checkWindow(t id.Tenant, ops []policy.Op) *model.Error {
 		err = model.Refuse(model.CodeWindowFull, "",
 			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
 	}
-	if err != nil && len(ops) > 0 && w.Ledger().Edits(t) < 2*rollout.WindowCap && w.Ledger().Table(t).OnlyNarrows(ops) {
+	if err != nil && len(ops) > 0 && w.Ledger().Edits(t) < 2*rollout.WindowCap && w.Ledger().Facts(t).OnlyNarrows(ops) {
 		return nil
 	}
 	return err
@@ -91,22 +91,15 @@ func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *model.Error {
 		return nil
 	}
 	const waiting = "too many changes of %s are waiting for hosts, so for now it takes only revocations; try again shortly"
-	table := w.Ledger().Table(t)
-	turns := -1
-	shared := func() int {
-		if turns < 0 {
-			turns = table.RuleTurnsBeyond(OwnRuleTurns)
-		}
-		return turns
-	}
+	turns := w.Ledger().Turns(t)
 	for i := range ops {
 		switch op := &ops[i]; {
-		case op.Kind == policy.AddRule && table.RuleTurns(op.Group) >= OwnRuleTurns && shared() >= SharedRuleTurns:
+		case op.Kind == policy.AddRule && turns.OfRules(op.Group) >= OwnRuleTurns && turns.Shared() >= SharedRuleTurns:
 			return model.Refuse(model.CodeWindowFull, "", waiting, "group "+op.Group.String())
-		case op.Kind == policy.AddEntries && table.ListTurns() >= policy.MostListTurns:
+		case op.Kind == policy.AddEntries && turns.OfLists() >= policy.MostListTurns:
 			return model.Refuse(model.CodeWindowFull, "", waiting, "the tenant's address lists")
-		case op.Kind == policy.PutVM && table.VMTurns(op.VM.Addr, MaxVMTurns) == MaxVMTurns:
-			was := table.Newest(op.VM.Addr).Groups
+		case op.Kind == policy.PutVM && turns.OfVM(op.VM.Addr) >= MaxVMTurns:
+			was := w.Ledger().Facts(t).VM(op.VM.Addr).Groups
 			if slices.ContainsFunc(op.VM.Groups, func(g id.Group) bool { return !slices.Contains(was, g) && w.TenantOrNone(t).InRules(g) }) {
 				return model.Refuse(model.CodeWindowFull, "", waiting, "VM "+op.VM.ID.String())
 			}

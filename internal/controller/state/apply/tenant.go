@@ -32,7 +32,7 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 
 	// A deleted tenant's window and snapshots can outlive it.
 	t := change.Issue(w.View, &w.Settings().Issued.Tenants, id.TenantBits, func(t id.Tenant) bool {
-		return w.TenantEntry(t) != nil || !w.Ledger().Table(t).Empty() || w.DiskSnapshots(t, "", 1, nil).Items != nil
+		return w.TenantEntry(t) != nil || w.Ledger().HasWindow(t) || w.DiskSnapshots(t, "", 1, nil).Items != nil
 	})
 	d := w.newDraft()
 	g := d.NewGroup(t, model.DefaultGroupName)
