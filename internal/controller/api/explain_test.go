@@ -34,7 +34,8 @@ func TestExplainAgreesWithTheFilter(t *testing.T) {
 	var set policy.Set
 	c.Peek(func(st *state.State) {
 		network, _ := st.Ledger().Network()
-		u := policy.Update{Epoch: 1, Reset: true, Network: &network, Loads: []policy.Load{{Tenant: tenant, Table: st.Ledger().Table(tenant).Clone()}}}
+		table := must(policy.LoadTable(st.Ledger().Table(tenant).Encode(), st.Ledger().Floor(tenant)))
+		u := policy.Update{Epoch: 1, Reset: true, Network: &network, Loads: []policy.Load{{Tenant: tenant, Table: table}}}
 		for h := range st.Ledger().Hosts() {
 			u.Routes, ends = append(u.Routes, policy.Route{Host: h.ID, Tunnel: h.Tunnel}), append(ends, h.Tunnel.Addr.String())
 		}

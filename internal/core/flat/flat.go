@@ -1,10 +1,7 @@
 // Package flat has hash tables for many small entries, such as every host keeps.
 package flat
 
-import (
-	"iter"
-	"slices"
-)
+import "iter"
 
 // Map is a hash table in one array. An edit reaches a table that has long left the
 // processor's caches, where a built-in map costs five misses a lookup and this costs one or two.
@@ -143,12 +140,6 @@ func (f *Map[K, V]) All() iter.Seq2[K, *V] {
 
 // Keys yields the keys, as All does.
 func (f *Map[K, V]) Keys(yield func(K) bool) { f.All()(func(k K, _ *V) bool { return yield(k) }) }
-
-// Clone returns a shallow copy.
-func (f Map[K, V]) Clone() Map[K, V] {
-	f.slots = slices.Clone(f.slots)
-	return f
-}
 
 // Peek brings the place of a key into the cache. The result means nothing, but the caller must use it.
 func (f *Map[K, V]) Peek(k K) uint32 {

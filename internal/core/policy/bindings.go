@@ -107,13 +107,10 @@ func (t *Table) settleVM(a Addr, vm packedVM) {
 	}
 }
 
-func (t *Table) advanceVMs(ended func(*VM)) {
+func (t *Table) advanceVMs() {
 	t.vmChanges.popWhile(func(n uint32, c *vmChange) bool {
 		if c.version > t.floor {
 			return false
-		}
-		if ended != nil && c.before.id() != 0 {
-			ended(new(t.unpack(c.addr, &c.before, new([packedGroups]id.Group))))
 		}
 		t.release(&c.before)
 		if uint32(t.vms.Find(c.addr).host) == n {

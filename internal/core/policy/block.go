@@ -124,17 +124,6 @@ func (t *Table) advanceBlocks() {
 	}
 }
 
-func (l *blockList) clone() *blockList {
-	if l == nil {
-		return nil
-	}
-	runs := make([][]blockLife, len(l.runs))
-	for r, run := range l.runs {
-		runs[r] = slices.Clone(run)
-	}
-	return &blockList{runs, l.lengths, l.firstEnd}
-}
-
 // Blocks yields each block that some version of the window has, and the version that ends it.
 func (t *Table) Blocks(yield func(Block, id.Version) bool) {
 	if t.blocks == nil {

@@ -18,7 +18,6 @@ func TestALongWindowOfBlocksMakesNoInsertionLonger(t *testing.T) {
 		return Block{Egress, TCP, port, port, Addr(11<<24 + rng.IntN(addresses)).Network(32)}
 	}
 	for v := id.Version(1); v <= 12; v++ {
-		before, shown := table.Clone(), maps.Clone(ends)
 		for b, to := range ends {
 			table.Apply(v, &Op{Kind: RemoveBlock, Rule: b.Rule()})
 			ends[b] = min(to, v)
@@ -29,14 +28,14 @@ func TestALongWindowOfBlocksMakesNoInsertionLonger(t *testing.T) {
 			ends[b] = id.Forever
 		}
 		if v > 8 {
-			table.Advance(v-2, nil)
+			table.Advance(v - 2)
 			maps.DeleteFunc(ends, func(_ Block, to id.Version) bool { return to <= v-2 })
 		}
 		if slices.ContainsFunc(table.blocks.runs, func(run []blockLife) bool { return len(run) > 512 }) {
 			t.Fatalf("seed %d: at version %d, an insertion can move over 512 blocks", seed, v)
 		}
-		if !maps.Equal(maps.Collect(table.Blocks), ends) || !maps.Equal(maps.Collect(before.Blocks), shown) {
-			t.Fatalf("seed %d: at version %d, the table or its copy has other blocks than it was given", seed, v)
+		if !maps.Equal(maps.Collect(table.Blocks), ends) {
+			t.Fatalf("seed %d: at version %d, the table has other blocks than it was given", seed, v)
 		}
 		for range 5000 {
 			b := draw()

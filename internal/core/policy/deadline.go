@@ -184,14 +184,6 @@ func (x *Expiry) Expire(d *Deadlines, now Time, head id.Version) []byte {
 	return AppendChange(nil, head, ops...)
 }
 
-func (d Deadlines) clone() Deadlines {
-	d.byGroup = maps.Clone(d.byGroup)
-	for g, rules := range d.byGroup {
-		d.byGroup[g] = maps.Clone(rules)
-	}
-	return d
-}
-
 // Deadline returns that of one of the newest version's rules.
 func (t *Table) Deadline(g id.Group, r Rule) Time { return t.deadlines.Of(g, r) }
 

@@ -63,7 +63,7 @@ func TestLongWindowsAreJudgedExactly(t *testing.T) {
 				table.Apply(v, &ops[i])
 			}
 			if v == 1 || r.IntN(100) == 0 {
-				table.Advance(max(1, table.Floor()+id.Version(r.IntN(int(v-table.Floor())))), nil)
+				table.Advance(max(1, table.Floor()+id.Version(r.IntN(int(v-table.Floor())))))
 			}
 			for port := range uint16(len(lastDenied)) {
 				if !now.allows(toPort(port)) {

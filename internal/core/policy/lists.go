@@ -17,7 +17,7 @@ const ListMark = "@"
 // MostLists is how many lists may hold one address at one version. The kernel filter has room for a few more groups at an end.
 const MostLists = 12
 
-// MostListTurns is the ListTurns from which a window takes no more entries. Each can add a step to a verdict.
+// MostListTurns is how many versions of a window may add entries to lists. Each can add a step to a verdict.
 const MostListTurns = 128
 
 // ListOps returns the ops that take a list from some networks to others.
@@ -66,8 +66,6 @@ type entries struct {
 	// lengths has a bit for the length of each one's prefix, and none ends before firstEnd.
 	lengths  uint64
 	firstEnd id.Version
-	// turns are the versions above the floor at which lives start.
-	turns []id.Version
 }
 
 // seek returns the first place, from one on, whose life is not before a network of a list. It is quick when that is near.
@@ -108,9 +106,6 @@ func (t *Table) addEntries(v id.Version, list id.Group, networks Networks) {
 		copy(l.lives[a.at+i+1:], l.lives[a.at:end])
 		l.lives[a.at+i], end = entryLife{a.key, list, Span{v, id.Forever}}, a.at
 	}
-	if len(added) > 0 && v > t.floor && !slices.Contains(l.turns, v) {
-		l.turns = append(l.turns, v)
-	}
 }
 
 func (t *Table) removeEntries(v id.Version, list id.Group, networks Networks) {
@@ -127,11 +122,7 @@ func (t *Table) removeEntries(v id.Version, list id.Group, networks Networks) {
 
 func (t *Table) advanceEntries() {
 	l := t.entries
-	if l == nil {
-		return
-	}
-	l.turns = slices.DeleteFunc(l.turns, func(v id.Version) bool { return v <= t.floor })
-	if l.firstEnd > t.floor {
+	if l == nil || l.firstEnd > t.floor {
 		return
 	}
 	kept := l.lives[:0]
@@ -149,23 +140,8 @@ func (t *Table) advanceEntries() {
 	}
 }
 
-func (l *entries) clone() *entries {
-	if l == nil {
-		return nil
-	}
-	return &entries{slices.Clone(l.lives), l.lengths, l.firstEnd, slices.Clone(l.turns)}
-}
-
 func (t *Table) hasEntries() bool {
 	return t.entries != nil && slices.ContainsFunc(t.entries.lives, func(e entryLife) bool { return e.To > t.floor })
-}
-
-// ListTurns is how many versions after the floor added entries to lists.
-func (t *Table) ListTurns() int {
-	if t.entries == nil {
-		return 0
-	}
-	return len(t.entries.turns)
 }
 
 type versionedOp struct {

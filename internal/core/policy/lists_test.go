@@ -91,7 +91,7 @@ func TestAListMeansItsEntriesAtEveryVersion(t *testing.T) {
 			for i := range ops {
 				table.Apply(v, &ops[i])
 			}
-			table.Advance(max(1, v-min(v, id.Version(r.IntN(20)))), nil)
+			table.Advance(max(1, v-min(v, id.Version(r.IntN(20)))))
 			image := table.Image()
 			fromImage, err := LoadImage(image.Shared, image.IngressFor(1), 1, nil, table.Floor())
 			if err != nil {
@@ -99,12 +99,12 @@ func TestAListMeansItsEntriesAtEveryVersion(t *testing.T) {
 			}
 			tables := []*Table{table, fromImage, load(t, table.Encode(), table.Floor()), load(t, slices.Concat(early, since), table.Floor())}
 			for route, tb := range tables {
-				if !bytes.Equal(tb.Encode(), table.Encode()) || tb.ListTurns() != table.ListTurns() {
+				if !bytes.Equal(tb.Encode(), table.Encode()) {
 					t.Fatalf("seed %d, version %d: route %d gives another window", seed, v, route)
 				}
 			}
 			if r.IntN(10) == 0 {
-				early, since, table = table.Encode(), nil, table.Clone()
+				early, since = table.Encode(), nil
 			}
 			for a := Addr(96); a < 104; a++ {
 				for _, f := range []Flow{{From: End{Addr: a}, To: End{1, 1}, Proto: TCP, Port: 1}, {From: End{1, 1}, To: End{Addr: a}, Proto: TCP, Port: 1}} {
@@ -156,7 +156,7 @@ func TestAWindowIsEmptyOnlyOnceItsListsAre(t *testing.T) {
 	table.Apply(1, &ListOps(firstList, nil, networks)[0])
 	table.Apply(2, &ListOps(firstList, networks, nil)[0])
 	for floor := range id.Version(3) {
-		if table.Advance(floor, nil); table.Empty() != (floor == 2) {
+		if table.Advance(floor); table.Empty() != (floor == 2) {
 			t.Errorf("at floor %d, that it is empty is %v", floor, table.Empty())
 		}
 	}
@@ -177,6 +177,6 @@ func BenchmarkSwapOf10000Entries(b *testing.B) {
 		for _, op := range ListOps(firstList, lists[v%2], lists[1-v%2]) {
 			table.Apply(v, &op)
 		}
-		table.Advance(v, nil)
+		table.Advance(v)
 	}
 }

@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -59,7 +57,6 @@ func (p *pool[T]) take() (i uint32) {
 
 func (p *pool[T]) free(i uint32) { p.freed = append(p.freed, i) }
 func (p *pool[T]) used() int     { return len(p.items) - len(p.freed) }
-func (p pool[T]) clone() pool[T] { return pool[T]{slices.Clone(p.items), slices.Clone(p.freed)} }
 
 // pack must be followed by one release. was is the address's last VM, whose aliases save looking up the groups that it keeps.
 func (t *Table) pack(vm *VM, was *packedVM) packedVM {

@@ -46,5 +46,3 @@ func (q *queue[T]) popWhile(settle func(n uint32, item *T) bool) {
 		q.items = append(make([]T, 0, 2*len(q.items)), q.items...)
 	}
 }
-
-func (q queue[T]) clone() queue[T] { return queue[T]{slices.Clone(q.items), q.first} }

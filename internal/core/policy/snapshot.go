@@ -119,7 +119,7 @@ func (t *Table) reserveRules(ops []byte) {
 
 // edit moves the floor, and applies ops that are known to be well formed. In that order, those that the floor has passed never queue.
 func (t *Table) edit(d *Decoder, ops []byte, floor id.Version) {
-	t.Advance(floor, nil)
+	t.Advance(floor)
 	if len(ops) > keptChanges*ruleSize {
 		queued, _ := countOps(After(ops, t.floor))
 		t.vmChanges.grow(queued[PutVM] + queued[DeleteVM])

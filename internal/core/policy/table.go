@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -73,27 +71,10 @@ func (t *Table) Apply(v id.Version, op *Op) {
 }
 
 // Advance raises the floor, never lowers it, and forgets the facts that have left the window.
-// It calls ended, unless that is nil, with each form of a VM that it forgets.
-func (t *Table) Advance(floor id.Version, ended func(*VM)) {
+func (t *Table) Advance(floor id.Version) {
 	t.floor = max(t.floor, floor)
-	t.advanceVMs(ended)
+	t.advanceVMs()
 	t.advanceRules()
 	t.advanceBlocks()
 	t.advanceEntries()
-}
-
-// Clone returns a copy that later edits of either leave alone.
-func (t *Table) Clone() *Table {
-	c := &Table{
-		floor: t.floor, vms: t.vms.Clone(), groups: t.groups.Clone(), vmChanges: t.vmChanges.clone(), ruleChanges: t.ruleChanges.clone(),
-		aliased: t.aliased.clone(), sweepAt: t.sweepAt, wide: t.wide.clone(), blocks: t.blocks.clone(), entries: t.entries.clone(),
-		deadlines: t.deadlines.clone(),
-	}
-	for _, g := range c.groups.All() {
-		g.rules = slices.Clone(g.rules)
-	}
-	for i := range c.wide.items {
-		c.wide.items[i].groups = slices.Clone(c.wide.items[i].groups)
-	}
-	return c
 }

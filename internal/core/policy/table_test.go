@@ -104,7 +104,7 @@ func TestAFlowPassesExactlyWhenEveryVersionOfTheWindowAllowsIt(t *testing.T) {
 				table.Apply(v, &ops[i])
 			}
 			since = AppendChange(since, v, ops...)
-			table.Advance(v-min(v, id.Version(r.IntN(12))), nil)
+			table.Advance(v - min(v, id.Version(r.IntN(12))))
 
 			// The same window, reached by three routes.
 			tables := []*Table{table, load(t, table.Encode(), table.Floor()), load(t, slices.Concat(early, since), table.Floor())}
@@ -118,7 +118,7 @@ func TestAFlowPassesExactlyWhenEveryVersionOfTheWindowAllowsIt(t *testing.T) {
 				t.Fatalf("seed %d, version %d: an image loads as another window: %v", seed, v, err)
 			}
 			if r.IntN(10) == 0 {
-				early, since, table = table.Encode(), nil, table.Clone()
+				early, since = table.Encode(), nil
 			}
 			for range 12 {
 				end := func() End {
@@ -159,11 +159,13 @@ func TestMembershipsSurviveAnyNumberOfGroups(t *testing.T) {
 				vm.Groups = append(vm.Groups, id.Group(r.IntN(int(v))+1))
 			}
 			table.Apply(v, &Op{Kind: PutVM, VM: vm})
-			table.Advance(v-min(v, 20), func(ended *VM) {
-				if was := want[ended.Addr]; was.ID != ended.ID || was.Host != ended.Host || !slices.Equal(was.Groups, ended.Groups) {
-					t.Fatalf("version %d ends %+v, want %+v", v, ended, was)
+			if v > 20 { // The floor is about to end this form.
+				was, bound := want[history[v-21].Addr]
+				if spans := table.Spans(was.Addr); bound && (was.ID != spans[0].ID || was.Host != spans[0].Host || !slices.Equal(was.Groups, spans[0].Groups)) {
+					t.Fatalf("version %d ends %+v, want %+v", v, spans[0], was)
 				}
-			})
+			}
+			table.Advance(v - min(v, 20))
 			if floor := table.Floor(); floor > 0 {
 				want[history[floor-1].Addr] = history[floor-1]
 			}
@@ -180,7 +182,7 @@ func TestUsualEditsAllocateNothing(t *testing.T) {
 		rule.Kind = RemoveRule - OpKind(v%2)
 		table.Apply(v+1, &put)
 		table.Apply(v+1, &rule)
-		table.Advance(v, nil)
+		table.Advance(v)
 		v++
 	}
 	if n := testing.AllocsPerRun(1000, step); n != 0 {
@@ -238,7 +240,7 @@ func TestRulesKeepTheirLivesThroughManyChangesOfOneGroup(t *testing.T) {
 		if r.IntN(500) > 0 {
 			continue
 		}
-		table.Advance(table.Floor()+id.Version(r.IntN(int(v-table.Floor())+1)), nil)
+		table.Advance(table.Floor() + id.Version(r.IntN(int(v-table.Floor())+1)))
 		living := 0
 		for g := range table.Groups() {
 			for _, s := range table.Rules(g) {

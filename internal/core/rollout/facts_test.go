@@ -17,7 +17,7 @@ type oracle struct{ *policy.Table }
 
 func (o oracle) advance(floor id.Version) (freed []policy.Addr) {
 	bound := slices.Sorted(o.Addrs())
-	o.Advance(floor, nil)
+	o.Advance(floor)
 	return slices.DeleteFunc(bound, o.Bound)
 }
 
@@ -51,8 +51,15 @@ func (o oracle) checkTurns(t *testing.T, turns Turns) {
 			t.Fatalf("%s has %d turns, want those of %v", a, turns.OfVM(a), lives)
 		}
 	}
-	if turns.Shared() != shared || turns.OfLists() != o.ListTurns() {
-		t.Fatalf("groups share %d turns and lists have %d, want %d and %d", turns.Shared(), turns.OfLists(), shared, o.ListTurns())
+	var entered []policy.Span
+	var d policy.Decoder
+	for d.Reset(o.Encode()); d.Next(); {
+		if d.Op.Kind == policy.AddEntries {
+			entered = append(entered, policy.Span{From: d.Version})
+		}
+	}
+	if turns.Shared() != shared || turns.OfLists() != o.turnsOf(entered...) {
+		t.Fatalf("groups share %d turns and lists have %d, want %d and %d", turns.Shared(), turns.OfLists(), shared, o.turnsOf(entered...))
 	}
 }
 
@@ -154,7 +161,7 @@ func TestAWindowIsWhatATableMakesOfTheSameOps(t *testing.T) {
 				if !bytes.Equal(stored, ledgers[0].Snapshot()()) {
 					t.Fatalf("seed %d, step %d: a loaded ledger has another snapshot", seed, step)
 				}
-				ledgers[1], frozen[ledgers[0].Freeze()] = must(LoadLedger(stored, ledgers[1].Revision())), oracle{o.Clone()}
+				ledgers[1], frozen[ledgers[0].Freeze()] = must(LoadLedger(stored, ledgers[1].Revision())), oracle{must(policy.LoadTable(o.Encode(), o.Floor()))}
 			}
 		}
 		for l, o := range frozen {

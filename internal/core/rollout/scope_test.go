@@ -128,7 +128,7 @@ func (f *facts) judgementsAt(now policy.Time) map[judgement]bool {
 	for i, networks := range f.lists {
 		table.Apply(1, &policy.Op{Kind: policy.AddEntries, Group: firstList + id.Group(i), Entries: networks})
 	}
-	table.Advance(1, func(*policy.VM) {})
+	table.Advance(1)
 	for _, from := range ends {
 		if floating := table.Floating(from.Addr); floating != 0 {
 			all[judgement{host: from.Host, floating: floating}] = true

@@ -100,7 +100,7 @@ func TestTheWayToTheResolverIsRepaired(t *testing.T) {
 // BenchmarkListAGroup times how long a host's updates wait for one listing in the largest tenant.
 func BenchmarkListAGroup(b *testing.B) {
 	h, table := newTestNetwork(b, nil).addHost(1), policy.NewTable()
-	table.Advance(1, nil)
+	table.Advance(1)
 	for i := range 100_000 {
 		table.Apply(1, &policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: id.VM(i + 1), Addr: policy.Addr(10<<24 + i), Host: 2, Groups: []id.Group{id.Group(1 + i%10)}}})
 	}

@@ -99,7 +99,11 @@ func (c *churn) test(t *testing.T) {
 		}
 		u, ops := &policy.Update{Epoch: 1, From: v - 1, To: v}, policy.AppendChange(nil, v, c.ops()...)
 		if v%100 == 0 {
-			u.Loads = []policy.Load{{Tenant: tenant, Table: want.Table(tenant).Clone(), Ops: ops, Floor: floor}}
+			table, err := policy.LoadTable(want.Table(tenant).Encode(), want.Table(tenant).Floor())
+			if err != nil {
+				t.Fatal(err)
+			}
+			u.Loads = []policy.Load{{Tenant: tenant, Table: table, Ops: ops, Floor: floor}}
 			h.Prepare(tenant, u.Loads[0].Table)
 		} else {
 			u.Edits = []policy.Edit{{Tenant: tenant, Floor: floor, Ops: ops}}
