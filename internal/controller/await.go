@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/slim"
 )
 
 // waiters are the clients that wait for something to be true of a tenant. One goroutine tests them on the newest frozen
@@ -24,8 +25,9 @@ type waiters struct {
 	// enlisting counts the callers that are waiting, or about to. With none, the applier need wake nobody.
 	enlisting atomic.Int64
 
-	mu       sync.Mutex
-	byTenant map[id.Tenant]*waitList
+	mu          sync.Mutex
+	byTenant    map[id.Tenant]*waitList
+	mostTenants int
 }
 
 // news is what some commands have touched. It is left once their state has been published.
@@ -141,9 +143,10 @@ func (ws *waiters) drop(tenant id.Tenant, first, last id.Version, which func(*wa
 	if first > 0 {
 		begin = upTo(l.waiters, first-1)
 	}
-	l.waiters = slices.Delete(l.waiters, begin+len(slices.DeleteFunc(l.waiters[begin:end], which)), end)
+	l.waiters = slim.Slice(slices.Delete(l.waiters, begin+len(slices.DeleteFunc(l.waiters[begin:end], which)), end))
 	if len(l.waiters) == 0 {
 		delete(ws.byTenant, tenant)
+		ws.byTenant = slim.Map(ws.byTenant, &ws.mostTenants)
 	}
 }
 
