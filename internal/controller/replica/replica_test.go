@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -145,6 +146,31 @@ func TestAStepKnowsNothingNewerThanItsTime(t *testing.T) {
 	}, 1, 1)
 	if s.tracker.Version() == s.state.Ledger().Version() {
 		t.Error("the step knows of a command that was applied after it had read its clock")
+	}
+}
+
+// The renewer reads its clock before it takes the requests. Were one noted at that time, its lease would outlast the wait for it.
+func TestARequestIsNotedNoEarlierThanItCame(t *testing.T) {
+	s := upgraded(t)
+	s.run(timing.Renew)
+	hosts := slices.Collect(s.state.Ledger().Hosts())
+	h := hosts[slices.IndexFunc(hosts, func(h *rollout.Host) bool { record, _ := s.state.Host(h.ID); return !record.Revoked })]
+	at := policy.Endpoint{Addr: 1, Port: 1}
+	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.ID, Token: 77, After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+	s.renew()
+	s.run(timing.Retry)
+
+	clockRead := s.now
+	s.now = s.now.Add(timing.Late)
+	came := s.now
+	renewal := lease.Renewal{Host: h.ID, Token: 77, Session: s.state.Ledger().Host(h.ID).Latest, Asked: came.UnixNano(), Term: 1}
+	if err := s.Hear(came, 2, wire.Marshal(&message{Epoch: s.state.Ledger().Epoch(), Ask: &renewalBatch{Requests: []lease.Renewal{renewal}}})); err != nil {
+		t.Fatal(err)
+	}
+	s.Renew(clockRead, 1, 1)
+	s.run(timing.Retry)
+	if noted := s.tracker.Latest(h.Slot()).Granted; noted.Before(came) {
+		t.Errorf("it is noted %v before it came", came.Sub(noted))
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -20,6 +22,31 @@ func TestAHostThatCannotPullHoldsABarrierNoLonger(t *testing.T) {
 		w.expectConfirmed(bound)
 		h.pullTime = 0
 		w.lasting(15*time.Second, end)
+	})
+}
+
+// With other tenants it may shed this one, whose grants then wait for the load.
+func TestAHostOfSeveralTenantsThatCannotPullHoldsARevocationNoLonger(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate, w.tenantCount = 1, 2 }, func(w *world) {
+		const hangs = 15 * time.Second
+		h, tenant := w.ordinary(), w.tenants[0]
+		w.bring(w.tenants[1], h)
+		var grant, revocation draft
+		rule := policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 999, Hi: 999}
+		grant.addRule(tenant.groups[0], rule)
+		revocation.removeRule(tenant.groups[0], rule)
+		w.send(tenant, grant)
+		w.pass(timing.Late)
+
+		h.pullTime = hangs
+		end, before := w.begin(slowPulls, true, h), len(w.rec.Changes)
+		w.send(tenant, revocation)
+		w.await(timing.Renew, "the revocation to be logged", func() bool { return len(w.rec.Changes) > before })
+		v := id.Version(w.rec.Changes[before].Version)
+		w.await(bound, "the revocation to be confirmed", func() bool { return w.truth.Enforced(tenant.id, v) })
+		h.pullTime = 0
+		w.lasting(hangs, end)
+		w.expectConfirmed(hangs + bound)
 	})
 }
 

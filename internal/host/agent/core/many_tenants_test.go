@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // With so many tenants, work that grew as their square would take many minutes.
@@ -41,4 +43,26 @@ func TestThousandsOfTenantsArePulledWidelyUnlessThatIsNotAnswered(t *testing.T) 
 	if p.wide() {
 		t.Error("the next replica too is sent a request that needs several packets")
 	}
+}
+
+// lastSent is an Env that keeps the last datagram.
+type lastSent struct {
+	assignee
+	datagram []byte
+}
+
+func (l *lastSent) Send(_ policy.Endpoint, datagram []byte) { l.datagram = datagram }
+
+func TestAFullHostsRequestFitsADatagramWhileItLoadsEveryTenant(t *testing.T) {
+	withFullHost(t, func(t *testing.T, h *fullHost) {
+		for i := range h.vms {
+			h.loading = append(h.loading, loading{tenant: id.Tenant(1<<23 + i)})
+		}
+		env := new(lastSent)
+		h.Core.Env = env
+		h.ask(h.now)
+		if size := len(env.datagram); wire.KindOf(env.datagram) != wire.KindRequest || size > wire.MaxDatagram || size < len(h.vms) {
+			t.Errorf("it sends %d bytes of kind %d", size, wire.KindOf(env.datagram))
+		}
+	})
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,23 @@ func TestAHostHeedsASummonsOnlyOnceItsControllersAreSilent(t *testing.T) {
 		if !followsSummons() {
 			t.Errorf("%s: it has asked %+v", name, env.keys)
 		}
+	}
+}
+
+// saver is an Env that keeps what was last saved.
+type saver struct {
+	Env
+	saved Saved
+}
+
+func (s *saver) Save(saved Saved) { s.saved = saved }
+
+func TestAHostSavesItsWitnessesBeforeTheEarlierOnes(t *testing.T) {
+	self, first, second, env := policy.Endpoint{Port: 1}, policy.Endpoint{Port: 2}, policy.Endpoint{Port: 3}, new(saver)
+	c := &Core{Config: Config{Addr: self, Env: env}}
+	c.keepPeers([]wire.Seat{{Addr: first}})
+	c.keepPeers([]wire.Seat{{Addr: self}, {Addr: second}})
+	if !slices.Equal(env.saved.Peers, []policy.Endpoint{second, first}) {
+		t.Errorf("it has saved %v", env.saved.Peers)
 	}
 }
