@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ func addressListPut() *cobra.Command {
 	cmd := writeCommand("put LIST [ENTRY...]", "Make an address list, or swap its entries", func(s *Session, args []string) error {
 		if err := s.checkDryRunFlags(dryRun); err != nil {
 			return err
+		}
+		if _, err := netip.ParseAddr(args[0]); err == nil {
+			return fmt.Errorf("%s is an address: name the list first, as in \"address-list put office %[1]s\"", args[0])
 		}
 		entries, err := s.readEntries(args[1:])
 		if err != nil {
@@ -69,7 +73,7 @@ func (s *Session) readEntries(args []string) ([]string, error) {
 	switch empty, _ := s.Flags().GetBool("empty"); {
 	case empty && len(list.Entries) > 0:
 		return nil, errors.New("give entries or --empty, and not both")
-	case !empty && len(list.Entries) == 0: // a download that failed must not cut everyone off
+	case !empty && len(list.Entries) == 0:
 		return nil, errors.New("no IPv4 entry is given: name some, or a --file that has some; to empty the list, use --empty")
 	}
 	return list.Entries, nil

@@ -29,6 +29,10 @@ func TestAnAddressListFromItsFileToItsDeletion(t *testing.T) {
 	// A download that failed, or that has nothing to take, must not empty the list.
 	acme.fails("address-list put edge -f "+saved(t, ""), "--empty|no entr|empty")
 	acme.fails("address-list put edge -f "+saved(t, "2001:db8::/32\n"), "IPv4")
+	acme.fails("address-list put edge 192.0.2.1 -f "+saved(t, ""), "no IPv4 entry")
+	acme.fails("address-list put edge 192.0.2.1 -f "+saved(t, "# nothing\n2001:db8::/32\n"), "no IPv4 entry")
+	acme.sees("address-list put edge 192.0.2.1 --dry-run -f "+saved(t, "192.0.2.1\n"), "entries added: 1")
+	acme.fails("address-list put 192.0.2.1 192.0.2.2", "name the list first")
 	acme.fails("address-list put edge -f "+ranges+" --select service=mail", `only "cdn", "vms"`)
 	acme.fails("address-list put edge 192.0.2.1 --if-match 1", "changed|version")
 	acme.fails("address-list delete edge", "web")

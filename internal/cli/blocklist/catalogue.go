@@ -150,6 +150,14 @@ func (c *catalogue) addEntries(entries []any, cells []cell, nearest int) error {
 	if c.found += len(entries); !c.selection.picks(cells) {
 		return nil
 	}
+	if c.purpose == forList { // A direction or a port by which entries are picked has then been accounted for.
+		cells = slices.Clone(cells)
+		for i, about := range cells {
+			if about.role == qualifier && c.selection.goesBy(about) {
+				cells[i].text = ""
+			}
+		}
+	}
 	var notes []string
 	for i, about := range cells {
 		if err := c.checkAbout(about); err != nil {

@@ -5,6 +5,7 @@
 package blocklist
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -31,6 +32,8 @@ type List struct {
 	purpose   purpose
 	selection selection
 	entered   map[policy.Prefix]bool
+	// given counts entries, distinct or not.
+	given int
 }
 
 // NewAddressList returns a List that gathers Entries.
@@ -53,10 +56,17 @@ func (l *List) ReadFile(text string) error {
 	if start := strings.TrimSpace(text); strings.HasPrefix(start, "[") || strings.HasPrefix(start, "{") {
 		read = l.readJSON
 	}
+	before := l.given
 	if err := read(text); err != nil {
 		return err
 	}
-	return l.selection.check()
+	if err := l.selection.check(); err != nil {
+		return err
+	}
+	if l.purpose == forList && l.given == before { // A download that failed must not cut its addresses off.
+		return errors.New("it has no IPv4 entry; to empty the list, use --empty with no file")
+	}
+	return nil
 }
 
 const quad = `\d+\.\d+\.\d+\.\d+`
@@ -147,7 +157,7 @@ func (l *List) enter(blocks []client.Block) error {
 		if flows.Direction != policy.Both || flows.Proto != policy.AnyProto || b.Term != (client.Term{}) {
 			return notAddresses(ruletext.FormatBlock(b))
 		}
-		if !l.entered[flows.CIDR] {
+		if l.given++; !l.entered[flows.CIDR] {
 			l.entered[flows.CIDR], l.Entries = true, append(l.Entries, flows.CIDR.String())
 		}
 	}

@@ -99,6 +99,11 @@ func TestAListTakesOnlyAddressesThatAreMeantToBeAllowed(t *testing.T) {
 		"ip,action\n192.0.2.1,allow\n192.0.2.2,deny":            `line 3: it says "deny" under "action", and every row is put in the list`,
 		"ip,blocked\n192.0.2.1,no\n192.0.2.2,yes":               `line 3: it says "yes"`,
 		`{"allow": ["192.0.2.1"], "deny": ["192.0.2.2"]}`:       `under "deny"`,
+		`{"now": ["192.0.2.1"], "revoked": ["192.0.2.2"]}`:      `under "revoked"`,
+		`{"disallowed_ips": ["192.0.2.2"]}`:                     `under "disallowed_ips"`,
+		"ip,status\n192.0.2.1,active\n192.0.2.2,Revoked":        `line 3: it says "Revoked"`,
+		"ip,revoked\n192.0.2.1,no\n192.0.2.2,yes":               `line 3: it says "yes"`,
+		"192.0.2.1,Berlin\n192.0.2.2,expired":                   `line 2: it says "expired"`,
 		"tcp/22 from 192.0.2.1":                                 "is not an address",
 		"192.0.2.1 until " + end:                                "is not an address",
 		"example.com":                                           "is not an address",
@@ -109,6 +114,18 @@ func TestAListTakesOnlyAddressesThatAreMeantToBeAllowed(t *testing.T) {
 		if err := l.ReadFile(text); err == nil && strings.Join(l.Entries, " ") != want || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, %v; want %s", text, l.Entries, err, want)
 		}
+	}
+}
+
+func TestAListIsSelectedByTheDirectionThatItsProviderGives(t *testing.T) {
+	l := NewAddressList()
+	if err := l.Select([]string{"direction=egress"}); err != nil {
+		t.Fatal(err)
+	}
+	err := l.ReadFile(`{"items": [{"cidr": "192.0.2.0/26", "direction": ["egress"]}, {"cidr": "192.0.2.64/26", "direction": ["ingress"]},
+		{"cidr": "192.0.2.128/26", "direction": ["ingress", "egress"]}]}`)
+	if got := strings.Join(l.Entries, " "); err != nil || got != "192.0.2.0/26 192.0.2.128/26" {
+		t.Error(got, err)
 	}
 }
 

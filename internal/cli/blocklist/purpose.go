@@ -17,6 +17,9 @@ const (
 
 const allowWords, denyWords = `allow(ed)?|accept|permit|(allow|white)list(ed)?|unblock(ed)?`, `den(y|ied)|block(ed)?|drop|reject|ban(ned)?|(deny|block|black)list(ed)?`
 
+// withdrawnWords mark an address that was allowed once, or never is.
+const withdrawnWords = `revoked|expired|removed|deleted|suspended|disabled|inactive|disallow(ed)?|forbidden|prohibited`
+
 // A stance has the words by which a file says that a row is not to be taken.
 type stance struct {
 	// contrary matches a whole cell. So do switchedOff under a switchHeading, and switchedOn under a contraryHeading.
@@ -34,7 +37,7 @@ func newStance(switches, contrary, taken string) stance {
 }
 
 var (
-	stances = [...]stance{forBlocks: newStance(`block(ed)?`, allowWords, "blocked"), forList: newStance(allowWords, denyWords, "put in the list")}
+	stances = [...]stance{forBlocks: newStance(`block(ed)?`, allowWords, "blocked"), forList: newStance(allowWords, denyWords+"|"+withdrawnWords, "put in the list")}
 
 	switchedOff = regexp.MustCompile(`(?i)^(false|no?|0|off|inactive|disabled|not[ _-](active|enabled|blocked|allowed))$`)
 	switchedOn  = regexp.MustCompile(`(?i)^(true|y(es)?|1|on|x)$`)

@@ -105,3 +105,5 @@ func some[T any](set map[string]T) string {
 func (s *selection) asksFor(c cell) bool {
 	return len(s.wanted) > 0 && slices.Contains(s.wanted[fold.Text(c.heading)], fold.Text(c.text))
 }
+
+func (s *selection) goesBy(c cell) bool { return s.wanted[fold.Text(c.heading)] != nil }
