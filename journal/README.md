@@ -130,6 +130,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [How a change reaches the hosts](decisions/update-scheme.md)
 - [The upgrade from 0.2.3](decisions/upgrade.md) (superseded)
 - [Usage](decisions/usage.md)
+- [Windows in pages, and the feed in segments](decisions/windows.md)
 - [Witnesses](decisions/witnesses.md)
 
 ## Measurements and audits
