@@ -22,6 +22,7 @@ func (r *Report) WriteBrief(w io.Writer) {
 	}
 	r.Reads.write(w)
 	r.Flood.write(w)
+	r.writeListSwaps(w)
 	r.StagesMs.write(w)
 	fmt.Fprintf(w, "cores: controllers %.2f (busiest %.2f, %d MB), workers %.1f (busiest %.2f), driver %.2f; %d updates/s\n",
 		r.Controllers.Cores, r.Controllers.BusiestCores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.BusiestCores, r.Driver.Cores, r.UpdatesPerS)

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -164,4 +165,10 @@ func (r *run) callerOrder() (o fleet.Order, ok bool) {
 		SrcPort: uint16(20000 + rand.IntN(30000)), DstPort: listPort, Proto: record.UDP, Role: record.Opens,
 	}
 	return o, true
+}
+
+func (r *Report) writeListSwaps(w io.Writer) {
+	if t := r.ListSwapsMs; t != nil {
+		fmt.Fprintf(w, "list swaps: %d; ms p50 %v p99 %v max %v\n", t.Count, t.P50, t.P99, t.Max)
+	}
 }

@@ -73,6 +73,7 @@ func (r *Report) WriteSummary(w io.Writer) {
 	fmt.Fprintln(w)
 	r.Reads.write(w)
 	r.Flood.write(w)
+	r.writeListSwaps(w)
 	r.StagesMs.write(w)
 	for i, f := range r.Faults {
 		fmt.Fprintf(w, "fault %d, %s of %s: %d leases lost; seconds to recover: %v\n", i, f.Kind, f.Targets, f.LeasesLost, f.RecoveredS)
