@@ -25,7 +25,7 @@ type DeleteList struct {
 }
 
 // entriesPerEdit is about how many entries a replica goes through for the cost of one edit, and entriesPerOp how many make up the bytes of an op.
-const entriesPerEdit, entriesPerOp = 64, 2
+const entriesPerEdit, entriesPerOp = 32, 2
 
 func (put *PutList) check() *model.Error {
 	switch {

@@ -224,6 +224,7 @@ func main() {
 	r.tryEachKind(16)
 	r.tryTheLargest()
 	r.tryExpiries()
+	r.tryLists()
 	if r.surprises != nil {
 		log.Fatal(r.surprises)
 	}

@@ -31,7 +31,7 @@ type reader struct {
 	stir func()
 }
 
-// newReader's tenant is near its quotas of VMs, members, groups, rules, sets, blocks, labels and tokens.
+// newReader's tenant is near its quotas of VMs, members, groups, rules, sets, blocks, lists' entries, labels and tokens.
 func newReader() *reader {
 	c := apitest.Start(noTest{})
 	tenant := c.NewTenant("acme")
@@ -52,6 +52,7 @@ func newReader() *reader {
 	for range 990 {
 		apitest.Must(c.Operator.CreateToken(context.Background(), client.TokenSpec{Role: client.RoleTenant, Tenant: tenant.ID}))
 	}
+	edit(firstLists()...)
 	c.Set(apitest.Faults{HostsSilent: true})
 	for g := range fullGroups {
 		edit(Edit{CreateGroup: &CreateGroup{Name: group(g).Name}})
@@ -82,6 +83,7 @@ func newReader() *reader {
 	for i := range 3 {
 		edit(Edit{SetBlocks: blocks("feed", (1+i)*MaxBlocks, 9000)})
 	}
+	edit(allowFeed(), putList("feed", 20<<24, longList-1))
 	stirs := 0
 	r := &reader{Cluster: c, secret: tenant.Token.Secret, stir: func() {
 		stirs++
@@ -90,7 +92,7 @@ func newReader() *reader {
 	}}
 	r.stir()
 	c.Peek(func(st *State) {
-		r.names = strings.NewReplacer("{tenant}", "acme", "{vm}", "a0", "{group}", "g0", "{host}", "host-1", "{port}", "443", "{kind}", "tenants",
+		r.names = strings.NewReplacer("{tenant}", "acme", "{vm}", "a0", "{group}", "g0", "{list}", "feed", "{host}", "host-1", "{port}", "443", "{kind}", "tenants",
 			"{address}", st.VM(owner, VMRef{Name: "a0"}).Floating.String(), "{version}", fmt.Sprint(uint64(st.Ledger().Version())), "{early}", fmt.Sprint(uint64(early)))
 	})
 	return r

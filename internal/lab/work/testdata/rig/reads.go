@@ -27,8 +27,9 @@ const flow = "traffic=tcp/443&from=a0&to="
 
 // queries has, for some routes, those to try. Every list is also asked for its longest page, in each order.
 var queries = map[string][]string{
-	"explain":             {flow + "a1", flow + "{address}", flow + "a1&at={early}", flow + "a1&at={version}"},
+	"explain":             {flow + "a1", flow + "{address}", flow + "a1&at={early}", flow + "a1&at={version}", flow + "20.0.0.2", flow + "20.0.0.2&at={version}"},
 	"get-address-owner":   {"", "at={early}"},
+	"list-address-lists":  {"", "address=20.0.0.2"},
 	"list-all-disks":      {"", "host=host-1"},
 	"list-audit":          {"", "address={address}"},
 	"list-blocks":         {"", "address=1.2.3.4", "set=none"},
@@ -66,6 +67,13 @@ func changes() map[string]any {
 		}),
 		"lift-blocks": of(1, func(int) client.Edit {
 			return client.Edit{SetBlocks: &client.BlockList{Set: "feed", Blocks: []client.Block{}}}
+		}),
+		"swap-list": of(1, func(int) client.Edit {
+			entries := many(longList, func(i int) string { return fmt.Sprintf("23.%d.%d.1", i>>8, i&255) })
+			return client.Edit{PutAddressList: &client.PutAddressList{Name: "feed", AddressListSpec: client.AddressListSpec{Entries: entries}}}
+		}),
+		"empty-list": of(1, func(int) client.Edit {
+			return client.Edit{PutAddressList: &client.PutAddressList{Name: "feed", AddressListSpec: client.AddressListSpec{Entries: []string{}}}}
 		}),
 		"create-vms": of(1000, func(i int) client.Edit {
 			return client.Edit{CreateVM: &client.VMSpec{Name: fmt.Sprint("n", i), Groups: []client.GroupID{"g0"}}}
