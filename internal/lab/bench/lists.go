@@ -21,7 +21,7 @@ const (
 	listName = "listed"
 	listPort = 9
 	theList  = record.Lists | 1
-	// The first caller is in both editions, the next two in one each, and the last in neither.
+	// The callers are in fleet.Outside. The first is in both editions, the next two in one each, and the last in neither.
 	firstCaller, callers = 203<<24 | 113<<8, 4
 	// callerShare is that of the probes that come from the callers.
 	callerShare = 0.2

@@ -18,6 +18,9 @@ import (
 
 // vmPrefix begins VMs' names. A guest knows itself by its name, so
 // the record does not rest on the ids that the product gives.
+// Outside holds the addresses from which probes come that no VM sends.
+var Outside = policy.Prefix{Addr: 203<<24 | 113<<8, Bits: 24}
+
 const vmPrefix = "vm-"
 
 // VMName is the name to give the VM that the record calls v.
@@ -85,7 +88,7 @@ func (b *boot) note(bytes []byte, fate record.Fate) {
 
 func (b *boot) dropped(d userspace.Drop) {
 	fate := record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason)}
-	if d.Inbound {
+	if probe, _ := packet.ParseProbe(d.Packet); d.Inbound && !Outside.Contains(probe.Src) { // A caller's probe has passed no other host.
 		fate.Verdict = record.DroppedAtDestination
 	}
 	b.note(d.Packet, fate)

@@ -66,10 +66,12 @@ func (s routes) dryRun(ctx context.Context, change *state.Change) (tried trial, 
 	if refusal := command.Check(); refusal != nil {
 		return trial{}, refusal
 	}
-	isLong := func(st *state.State) bool { return len(change.Edits) > fewEdits || command.Impact(st).Work > longTrial }
+	isLong := func(st *state.State) bool {
+		return len(change.Edits) > fewEdits || entriesTried(st, change) > frame.LongList || command.Impact(st).Work > longTrial
+	}
 	err := s.ReadWeighed(ctx, isLong, func(st *state.State) error {
 		// A draft copies a group only once, however often the edits go through it.
-		if err := frame.CallerOf(ctx).Charge(markCost * min(command.Impact(st).Work, state.MaxRulesPerChange)); err != nil {
+		if err := frame.CallerOf(ctx).Charge(markCost*min(command.Impact(st).Work, state.MaxRulesPerChange) + triedEntryCost*entriesTried(st, change)); err != nil {
 			return err
 		}
 		preview, refusal := command.DryRun(st)

@@ -16,6 +16,21 @@ import (
 // namedAddresses is how many networks a line of a preview spells out.
 const namedAddresses = 20
 
+// triedEntryCost is the memory that a preview takes for an entry, most of it in addressesBeyond.
+const triedEntryCost = 192
+
+// entriesTried counts those of the lists that a change edits, before and after. No tenant has more than its quota on either side.
+func entriesTried(st *state.State, change *state.Change) (n int) {
+	for _, e := range change.Edits {
+		if e.PutList != nil {
+			n += e.PutList.Entries.Len() + st.List(change.Tenant, e.PutList.Name).EntriesOrNone().Len()
+		} else if e.DeleteList != nil {
+			n += st.List(change.Tenant, e.DeleteList.Name).EntriesOrNone().Len()
+		}
+	}
+	return min(n, 2*model.MaxListEntries)
+}
+
 // listLines says what becomes of each address list, whether or not any rule names it.
 func listLines(diffs []state.Diff[model.AddressList]) (lines []string) {
 	for _, c := range model.ChangesOfLists(diffs) {
