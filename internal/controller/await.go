@@ -10,7 +10,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/slim"
@@ -19,7 +19,7 @@ import (
 // waiters are the clients that wait for something to be true of a tenant. One goroutine tests them on the newest frozen
 // state, so each is woken only once. The applier only leaves it news, and takes no lock.
 type waiters struct {
-	state  func() *state.State
+	state  func() *store.View
 	unread atomic.Pointer[news]
 	wake   signal
 	// enlisting counts the callers that are waiting, or about to. With none, the applier need wake nobody.
@@ -37,7 +37,7 @@ type news struct {
 	earlier  *news
 }
 
-func newWaiters(newest func() *state.State) *waiters {
+func newWaiters(newest func() *store.View) *waiters {
 	return &waiters{state: newest, wake: newSignal()}
 }
 
@@ -51,20 +51,20 @@ type waiter struct {
 	// from spares the test until the tenant's rollouts have come that far.
 	// Thousands of changes may wait behind a dead host, while the tenant goes on making more.
 	from id.Version
-	done func(*state.State) bool
+	done func(*store.View) bool
 	met  chan struct{}
 	// advanced, unless nil, brings an advance that may confirm the change from.
 	advanced <-chan rollout.Advance
 }
 
 // Await returns once done holds. It tests it now, and after each run of commands that touches the tenant.
-func (c *controller) Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error {
+func (c *controller) Await(ctx context.Context, tenant id.Tenant, done func(*store.View) bool) error {
 	return c.watching.await(ctx, tenant, &waiter{done: done})
 }
 
 // AwaitEnforced returns once a write to the tenant is in force on every host.
 func (c *controller) AwaitEnforced(ctx context.Context, tenant id.Tenant, v id.Version) error {
-	w := &waiter{from: v, done: func(s *state.State) bool {
+	w := &waiter{from: v, done: func(s *store.View) bool {
 		enforced := s.Enforced(tenant, v)
 		if !enforced && s.Ledger().Floor(tenant) >= v {
 			frame.NoteFloor(ctx)
@@ -102,7 +102,7 @@ func (ws *waiters) await(ctx context.Context, tenant id.Tenant, w *waiter) error
 }
 
 // enlist adds a waiter that a state has left waiting, unless a later one meets it. The news of that one may have been read already.
-func (ws *waiters) enlist(tenant id.Tenant, w *waiter, tested *state.State) bool {
+func (ws *waiters) enlist(tenant id.Tenant, w *waiter, tested *store.View) bool {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if newest := ws.state(); newest != tested && w.done(newest) {
@@ -152,7 +152,7 @@ func (ws *waiters) drop(tenant id.Tenant, first, last id.Version, which func(*wa
 
 // release tests a change when the floor passes it, which confirms a revocation, and then once all before it
 // are confirmed. Thousands of grants may stand between, and to test them after every command would delay every answer.
-func (ws *waiters) release(s *state.State, tenant id.Tenant) {
+func (ws *waiters) release(s *store.View, tenant id.Tenant) {
 	met := func(w *waiter) bool {
 		done := w.done(s)
 		if done {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -48,12 +50,12 @@ func TestWaitersThatTheFloorPassedBeforeAreNotTested(t *testing.T) {
 // The tenant has no facts, so no command touches it.
 func TestTheEndOfAHoldWakesEveryWaiter(t *testing.T) {
 	s := state.New()
-	s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
-	v := s.Apply(&state.Command{Restore: &state.Restore{Epoch: 2}}).Version
+	s.Apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}})
+	v := s.Apply(&apply.Command{Restore: &apply.Restore{Epoch: 2}}).Version
 	ws := newWaiters(s.Freeze)
-	ws.add(1, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(1, v) }, met: make(chan struct{})})
+	ws.add(1, &waiter{from: v, done: func(s *store.View) bool { return s.Enforced(1, v) }, met: make(chan struct{})})
 	for _, resume := range []bool{false, true} {
-		ws.tell(newsOf([]replica.Applied{{Result: s.Apply(&state.Command{Rollout: &rollout.Command{Resume: resume}})}}))
+		ws.tell(newsOf([]replica.Applied{{Result: s.Apply(&apply.Command{Rollout: &rollout.Command{Resume: resume}})}}))
 		ws.check()
 		if woken := len(ws.byTenant) == 0; woken != resume {
 			t.Errorf("the hold has ended: %t; the waiter is woken: %t", resume, woken)
@@ -64,8 +66,8 @@ func TestTheEndOfAHoldWakesEveryWaiter(t *testing.T) {
 func TestAWaiterThatJustMissesTheNewsIsNotLeftWaiting(t *testing.T) {
 	s := state.New()
 	ws, tested := newWaiters(s.Freeze), s.Freeze()
-	s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
-	if ws.enlist(id.Fleet, &waiter{done: func(s *state.State) bool { return s.Ledger().Epoch() != 0 }}, tested) {
+	s.Apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}})
+	if ws.enlist(id.Fleet, &waiter{done: func(s *store.View) bool { return s.Ledger().Epoch() != 0 }}, tested) {
 		t.Error("it waits for news that has been read")
 	}
 }

@@ -4,18 +4,19 @@ import (
 	"crypto/tls"
 	"sync"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // publicCertificate keeps the operator's certificate parsed, from one handshake to the next.
 type publicCertificate struct {
 	mu     sync.Mutex
-	stored *state.APICertificate
+	stored *model.APICertificate
 	parsed *tls.Certificate
 }
 
 // of returns nil if the state has none.
-func (p *publicCertificate) of(st *state.State) (*tls.Certificate, error) {
+func (p *publicCertificate) of(st *store.View) (*tls.Certificate, error) {
 	stored := st.APICertificate()
 	if stored == nil {
 		return nil, nil

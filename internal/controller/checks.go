@@ -10,7 +10,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/status"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -70,7 +70,7 @@ func (c *controller) reloadHosts(ctx context.Context) {
 		select {
 		case v := <-c.doubts:
 			if c.readLog(ctx) == nil && c.replica.State().Ledger().ReloadAt() < v {
-				_, _ = c.Submit(ctx, &state.Command{Rollout: &rollout.Command{Doubted: v}}) // it fails only if this controller stops or halts
+				_, _ = c.Submit(ctx, &apply.Command{Rollout: &rollout.Command{Doubted: v}}) // it fails only if this controller stops or halts
 			}
 		case <-ctx.Done():
 			return

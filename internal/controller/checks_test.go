@@ -15,7 +15,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -58,7 +59,7 @@ func checkedAlone(t *testing.T) *controller {
 	c.Node.ID = 2
 	c.log = soleVoter(t, bare{machine{c}}, bare{machine{c}})
 	apitest.Must(0, c.log.Read(t.Context()))
-	apitest.Must(0, c.log.Propose((&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Encode()))
+	apitest.Must(0, c.log.Propose((&apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: model.HashToken("secret"), Revision: revision.Current}}).Encode()))
 	awaitThat(t, "it starts", func() bool { return c.replica.State().Ledger().Version() != 0 })
 	c.leadership.Store(new(leadership))
 	return c
@@ -81,8 +82,8 @@ func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
 func haltsAlone(t *testing.T, alteredBefore int) bool {
 	c := checkedAlone(t)
 	for n := range 3 {
-		token, v := c.replica.State().TokenWithHash(state.HashToken("secret")), c.replica.State().Ledger().Version()
-		apitest.Must(0, c.log.Propose((&state.Command{Actor: token.ID, CreateTenant: &state.CreateTenant{Name: fmt.Sprint("t", n)}}).Encode()))
+		token, v := c.replica.State().TokenWithHash(model.HashToken("secret")), c.replica.State().Ledger().Version()
+		apitest.Must(0, c.log.Propose((&apply.Command{Actor: token.ID, CreateTenant: &apply.CreateTenant{Name: fmt.Sprint("t", n)}}).Encode()))
 		awaitThat(t, "it is checked", func() bool { return c.replica.State().Ledger().Version() > v })
 		if n == alteredBefore {
 			token.Created++
@@ -107,7 +108,7 @@ func TestALoneControllerSavesNoAlteredRecord(t *testing.T) {
 	c.takeSample(c.replica.State())
 	save := func() error { return machine{c}.Snapshot()(io.Discard) }
 	apitest.Must(0, save())
-	c.replica.State().TokenWithHash(state.HashToken("secret")).Created++
+	c.replica.State().TokenWithHash(model.HashToken("secret")).Created++
 	if err := save(); err == nil || c.log.Halted() == nil {
 		t.Errorf("the snapshot gives %v, and the halt is %v", err, c.log.Halted())
 	}
@@ -127,10 +128,10 @@ func TestAKillLeavesNoRecordOfAResultThatDidNotCount(t *testing.T) {
 		c := &controller{Config: Config{Now: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1}), enforcing: newWaiters(nil), watching: newWaiters(nil), usage: new(usage.Keeper)}
 		c.history.Store = apitest.Must(history.Open(dir, history.Retention{}, nil))
 		m := machine{c}
-		m.Apply([][]byte{(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Encode()})
+		m.Apply([][]byte{(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: model.HashToken("secret"), Revision: revision.Current}}).Encode()})
 		m.Release(1)
-		operator := c.replica.State().TokenWithHash(state.HashToken("secret")).ID
-		m.Apply([][]byte{(&state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: name}}).Encode()})
+		operator := c.replica.State().TokenWithHash(model.HashToken("secret")).ID
+		m.Apply([][]byte{(&apply.Command{Actor: operator, CreateTenant: &apply.CreateTenant{Name: name}}).Encode()})
 		if name == "right" {
 			m.Release(2)
 		}

@@ -27,7 +27,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
@@ -46,7 +47,7 @@ type Config struct {
 	// Boot names the boot that Now counts from.
 	Boot func() (string, error)
 	// Record describes the controller, with the addresses that its machine has now.
-	Record    func() (state.Controller, error)
+	Record    func() (model.Controller, error)
 	Retention history.Retention
 	// RequestMemory is api.Options.Memory.
 	RequestMemory *share.Budget
@@ -55,7 +56,7 @@ type Config struct {
 type controller struct {
 	Config
 	boot           string
-	steadyClock    state.SteadyClock
+	steadyClock    model.SteadyClock
 	replica        *replica.Replica
 	puller         *puller
 	questions      *names.Pacer
@@ -76,7 +77,7 @@ type controller struct {
 	// See samples.go for these.
 	samples     samples
 	lastSampled atomic.Pointer[sampledState]
-	sampleDue   chan *state.State
+	sampleDue   chan *store.View
 	sampleHeard signal
 
 	stepWanted, renewWanted signal
@@ -144,7 +145,7 @@ func newController(cfg Config) (*controller, error) {
 	}
 	c.doubts = make(chan id.Version, 1)
 	c.doubt(doubted)
-	c.sampleDue, c.sampleHeard = make(chan *state.State, 1), newSignal()
+	c.sampleDue, c.sampleHeard = make(chan *store.View, 1), newSignal()
 	if c.boot, err = c.Boot(); err != nil {
 		return nil, err
 	}

@@ -10,13 +10,13 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // recorder feeds the history. Its methods are called as the log calls the machine.
 type recorder struct {
 	*history.Store
-	batch [][]state.Record
+	batch [][]model.Record
 	peers *http.Client
 }
 

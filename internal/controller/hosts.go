@@ -10,7 +10,7 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -84,7 +84,7 @@ type hostRequest struct {
 var errNotAdmitted = errors.New("this host is not enrolled")
 
 func (c *controller) admits(r hostRequest) (ok bool) {
-	c.Peek(func(s *state.State) { ok = s.Admits(r.host, r.key) })
+	c.Peek(func(s *store.View) { ok = s.Admits(r.host, r.key) })
 	return ok
 }
 

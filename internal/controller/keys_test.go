@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
@@ -54,6 +54,6 @@ func TestTheLeaderAgesUndatedKeysByItsSteadyClock(t *testing.T) {
 	version := func() client.Version { return apitest.Must(c.Digest(t.Context(), 0)).Version }
 	eventually(t, "the clock has its marks", func() bool { return len(apitest.Must(c.Clock(t.Context())).Machines) == 1 })
 	before := version()
-	skipped.Store(int64(state.TickEvery))
+	skipped.Store(int64(model.TickEvery))
 	eventually(t, "a tick is logged", func() bool { return version() > before })
 }

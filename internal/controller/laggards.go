@@ -3,7 +3,9 @@ package controller
 import (
 	"context"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -20,17 +22,17 @@ func (c *controller) watchLaggards(ctx context.Context) {
 		if laggards == nil {
 			// The read brings in what the last leader found.
 			if c.log.Read(ctx) == nil {
-				c.Peek(func(s *state.State) { laggards = rollout.NewLaggards(c.Now(), s.SlowHosts()) })
+				c.Peek(func(s *store.View) { laggards = rollout.NewLaggards(c.Now(), s.SlowHosts()) })
 			}
 			continue
 		}
 		c.replica.ShowTo(c.Now(), laggards)
-		found := &state.SlowHosts{Hosts: laggards.Slow()}
+		found := &model.SlowHosts{Hosts: laggards.Slow()}
 		var isNews bool
-		c.Peek(func(s *state.State) { isNews = s.SlowHostsChange(found) })
+		c.Peek(func(s *store.View) { isNews = s.SlowHostsChange(found) })
 		if isNews {
 			brief, cancel := context.WithTimeout(ctx, timing.Lease)
-			_, _ = c.Submit(brief, &state.Command{SlowHosts: found}) // else next time
+			_, _ = c.Submit(brief, &apply.Command{SlowHosts: found}) // else next time
 			cancel()
 		}
 	}

@@ -7,7 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -57,7 +58,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 	}
 }
 
-func (c *controller) propose(to func([]byte) error, command *state.Command) error {
+func (c *controller) propose(to func([]byte) error, command *apply.Command) error {
 	command.At = c.Present().Time
 	return to(command.Encode())
 }
@@ -94,7 +95,7 @@ func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
 func (c *controller) begin(ctx context.Context) {
 	for genesis := c.Node.Genesis(); genesis != nil; {
 		begun := false
-		if c.Read(ctx, func(s *state.State) { begun = s.Ledger().Epoch() != 0 }) != nil || begun {
+		if c.Read(ctx, func(s *store.View) { begun = s.Ledger().Epoch() != 0 }) != nil || begun {
 			return
 		}
 		attempt, cancel := context.WithTimeout(ctx, time.Second)

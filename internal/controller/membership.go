@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -25,7 +27,7 @@ const (
 
 // takeSeat makes the cluster's view of this controller match its folder: its addresses, which hosts
 // learn, and its vote. A joiner asks for its own vote, so none is ever given to a machine that is not running.
-func (c *controller) takeSeat(ctx context.Context, record state.Controller) {
+func (c *controller) takeSeat(ctx context.Context, record model.Controller) {
 	for wait := membershipRetry; ; wait = min(2*wait, membershipTimeout) {
 		err := c.trySeat(ctx, record)
 		if err == nil || ctx.Err() != nil {
@@ -38,12 +40,12 @@ func (c *controller) takeSeat(ctx context.Context, record state.Controller) {
 	}
 }
 
-func (c *controller) trySeat(ctx context.Context, record state.Controller) error {
+func (c *controller) trySeat(ctx context.Context, record model.Controller) error {
 	if err := c.log.Read(ctx); err != nil {
 		return err
 	}
 	c.contact.replayed(c.Now())
-	if err := c.Await(ctx, id.Fleet, func(s *state.State) bool { return s.Ledger().Epoch() != 0 }); err != nil {
+	if err := c.Await(ctx, id.Fleet, func(s *store.View) bool { return s.Ledger().Epoch() != 0 }); err != nil {
 		return err
 	}
 	brief, cancel := context.WithTimeout(ctx, membershipTimeout)
@@ -91,7 +93,7 @@ func (c *controller) openReachable(own []policy.Addr) *reachable.Keeper {
 }
 
 // recordedAddresses are this controller's further ones, as the cluster knows them. One that it lost while it was down lingers like any other.
-func (c *controller) recordedAddresses(s *state.State) []policy.Addr {
+func (c *controller) recordedAddresses(s *store.View) []policy.Addr {
 	for _, record := range s.Controllers() {
 		if record.Node == uint64(c.Node.ID) {
 			return record.Bound
@@ -100,9 +102,9 @@ func (c *controller) recordedAddresses(s *state.State) []policy.Addr {
 	return nil
 }
 
-func (c *controller) putRecord(ctx context.Context, record state.Controller) error {
+func (c *controller) putRecord(ctx context.Context, record model.Controller) error {
 	var recorded bool
-	c.Peek(func(s *state.State) {
+	c.Peek(func(s *store.View) {
 		recorded = slices.ContainsFunc(s.Controllers(), record.Equal)
 	})
 	if recorded {
@@ -110,7 +112,7 @@ func (c *controller) putRecord(ctx context.Context, record state.Controller) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
-	result, err := c.Submit(ctx, &state.Command{PutController: &record})
+	result, err := c.Submit(ctx, &apply.Command{PutController: &record})
 	if err == nil && result.Err != nil {
 		return result.Err
 	}
@@ -125,11 +127,11 @@ func (c *controller) pruneLoop(ctx context.Context) {
 		if status.Leader != c.Node.ID {
 			continue
 		}
-		var records []*state.Controller
-		c.Peek(func(s *state.State) { records = s.Controllers() })
+		var records []*model.Controller
+		c.Peek(func(s *store.View) { records = s.Controllers() })
 		for _, r := range records {
 			if slices.Contains(status.Removed, consensus.NodeID(r.Node)) {
-				_, _ = c.Submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: r.Node}}) // else next time
+				_, _ = c.Submit(ctx, &apply.Command{RemoveController: &apply.RemoveController{Node: r.Node}}) // else next time
 			}
 		}
 	}

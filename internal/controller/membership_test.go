@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -20,7 +20,7 @@ func TestAnAddressThatAControllerGainsIsRecorded(t *testing.T) {
 	const failover = policy.Addr(192<<24 | 2<<8 | 100)
 	var gained atomic.Bool
 	start(t, founders[0], func(cfg *controller.Config) {
-		cfg.Record = func() (state.Controller, error) {
+		cfg.Record = func() (model.Controller, error) {
 			record, err := cfg.Node.Record()
 			if gained.Swap(true) {
 				record.Bound = []policy.Addr{failover}
@@ -48,7 +48,7 @@ func TestAnAddressThatAControllerLosesInARestartLingers(t *testing.T) {
 	c := apitest.Must(operator.Client()).WithRetryFor(time.Minute)
 	for _, a := range []policy.Addr{lost, gained} {
 		stop := start(t, founders[0], func(cfg *controller.Config) {
-			cfg.Record = func() (state.Controller, error) {
+			cfg.Record = func() (model.Controller, error) {
 				record, err := cfg.Node.Record()
 				record.Bound = []policy.Addr{a}
 				return record, err

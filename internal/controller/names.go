@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -45,7 +45,7 @@ func (c *controller) answerName(w http.ResponseWriter, r hostRequest, q *names.Q
 // nameGroups logs that a tenant asks for its groups by name. All its hosts may begin at once, and one command serves them all.
 func (c *controller) nameGroups(ctx context.Context, t id.Tenant) error {
 	_, err, _ := c.namingGroups.Do(t.String(), func() (any, error) {
-		if _, err := c.Submit(ctx, &state.Command{Rollout: &rollout.Command{NamesGroups: t}}); err != nil {
+		if _, err := c.Submit(ctx, &apply.Command{Rollout: &rollout.Command{NamesGroups: t}}); err != nil {
 			return nil, err
 		}
 		return nil, c.readLog(ctx)

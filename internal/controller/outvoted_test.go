@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
@@ -73,7 +74,7 @@ func TestAControllerWhoseResultsDifferTellsNobodyAndStopsNoOther(t *testing.T) {
 				return astray != nil && works(t, astray.Client, reader) && !hasProblem(t, all[0].Client, "controller c")
 			})
 			sound := all[slices.IndexFunc(all, func(c *alterable) bool { return c != astray })]
-			astray.replica.View(func(s *state.Live) { s.TokenWithHash(state.HashToken(reader.Secret)).ReadOnly = false })
+			astray.replica.View(func(s *state.Live) { s.TokenWithHash(model.HashToken(reader.Secret)).ReadOnly = false })
 
 			if _, err := astray.WithToken(reader.Secret).WithRetryFor(0).CreateTenant(ctx, client.TenantSpec{Name: "wrong"}); client.CodeOf(err) != client.CodeUnavailable {
 				t.Errorf("the write gives %v", err)

@@ -7,13 +7,14 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Read shows a state that holds every command committed before the call.
-func (c *controller) Read(ctx context.Context, read func(*state.State)) error {
+func (c *controller) Read(ctx context.Context, read func(*store.View)) error {
 	if err := c.readLog(ctx); err != nil {
 		return err
 	}
@@ -30,7 +31,7 @@ func (c *controller) readLog(ctx context.Context) error {
 }
 
 // Peek shows this replica's state, however old.
-func (c *controller) Peek(read func(*state.State)) { read(c.replica.State()) }
+func (c *controller) Peek(read func(*store.View)) { read(c.replica.State()) }
 
 // Progress reports on one change.
 func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
@@ -66,7 +67,7 @@ func (c *controller) Sighting(s rollout.SessionRef) rollout.Sighting {
 }
 
 // Snapshot is replica.Replica.Snapshot, with the state that it captured.
-func (c *controller) Snapshot() (of *state.State, write func(io.Writer) error) {
+func (c *controller) Snapshot() (of *store.View, write func(io.Writer) error) {
 	c.replica.View(func(s *state.Live) { of, write = s.Freeze(), s.Snapshot() })
 	return of, write
 }

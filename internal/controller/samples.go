@@ -11,7 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -40,7 +40,7 @@ type sample struct {
 
 // sampledState is a frozen state, and the fingerprint that it had.
 type sampledState struct {
-	state   *state.State
+	state   *store.View
 	records fingerprint.Sum
 }
 
@@ -149,7 +149,7 @@ func (s *samples) at(of consensus.NodeID, v id.Version) (_ sample, found bool) {
 }
 
 // offerSample replaces a state that still waits, so that controllers which have fallen behind meet again at the newest. One goroutine calls it.
-func (c *controller) offerSample(s *state.State) {
+func (c *controller) offerSample(s *store.View) {
 	select {
 	case <-c.sampleDue:
 	default:
@@ -185,7 +185,7 @@ func (s sample) encode(loaded id.Version) []byte {
 func (c *controller) compareStates(ctx context.Context) {
 	idle := time.NewTimer(idleSampleAfter)
 	defer idle.Stop()
-	take := func(s *state.State) {
+	take := func(s *store.View) {
 		c.takeSample(s)
 		idle.Reset(idleSampleAfter)
 	}
@@ -205,7 +205,7 @@ func (c *controller) compareStates(ctx context.Context) {
 	}
 }
 
-func (c *controller) takeSample(s *state.State) {
+func (c *controller) takeSample(s *store.View) {
 	if s.Results() == 0 {
 		return
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -19,7 +21,7 @@ import (
 // submissions are the commands that this controller's clients wait for.
 type submissions struct {
 	mu   sync.Mutex
-	open map[state.RequestID]*submission
+	open map[model.RequestID]*submission
 	// current says that the replica has caught up since it started.
 	current atomic.Bool
 	// version is the replica's.
@@ -28,7 +30,7 @@ type submissions struct {
 	outdated atomic.Bool
 }
 
-func (s *submissions) date(st *state.State) {
+func (s *submissions) date(st *store.View) {
 	s.version.Store(uint64(st.Ledger().Version()))
 	s.outdated.Store(st.Ledger().Revision() != revision.Current)
 }
@@ -36,27 +38,27 @@ func (s *submissions) date(st *state.State) {
 type submission struct {
 	// wake is raised when result is set, or else to have the command proposed again.
 	wake   signal
-	result *state.Result
+	result *model.Result
 }
 
-func (s *submissions) add(request state.RequestID) *submission {
+func (s *submissions) add(request model.RequestID) *submission {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil {
-		s.open = map[state.RequestID]*submission{}
+		s.open = map[model.RequestID]*submission{}
 	}
 	sub := &submission{wake: newSignal()}
 	s.open[request] = sub
 	return sub
 }
 
-func (s *submissions) remove(request state.RequestID) {
+func (s *submissions) remove(request model.RequestID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.open, request)
 }
 
-func (s *submissions) result(sub *submission) *state.Result {
+func (s *submissions) result(sub *submission) *model.Result {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return sub.result
@@ -84,17 +86,17 @@ func (s *submissions) retryAll() {
 
 // Submit logs a command and returns its result. It proposes the same bytes until they
 // are applied, and the state machine runs only the first copy. After an error the command may yet apply.
-func (c *controller) Submit(ctx context.Context, command *state.Command) (state.Result, error) {
+func (c *controller) Submit(ctx context.Context, command *apply.Command) (model.Result, error) {
 	// A request is dated by its replica's version, which at a start can be far behind.
 	if !c.submissions.current.Load() {
 		if err := c.log.Read(ctx); err != nil {
-			return state.Result{}, err
+			return model.Result{}, err
 		}
 		c.submissions.current.Store(true)
 	}
 	if command.Genesis == nil {
 		if err := c.awaitStart(ctx); err != nil {
-			return state.Result{}, err
+			return model.Result{}, err
 		}
 	}
 	command.At, command.Request.Nonce = c.Present().Time, rand.Uint64()|1
@@ -111,13 +113,13 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 		case errors.Is(err, consensus.ErrNoLeader), errors.Is(err, consensus.ErrBusy):
 			again.Reset(timing.Repropose)
 		default:
-			return state.Result{}, err
+			return model.Result{}, err
 		}
 		select {
 		case <-sub.wake:
 		case <-again.C:
 		case <-ctx.Done():
-			return state.Result{}, ctx.Err()
+			return model.Result{}, ctx.Err()
 		}
 		if result := c.submissions.result(sub); result != nil {
 			return *result, nil

@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -44,14 +44,14 @@ func TestALargeCommandIsNotSentAgainAsSoonAsASmallOne(t *testing.T) {
 	}))}
 	defer c.log.Close()
 	c.replica = replica.New(time.Now(), replica.Config{Salt: 1})
-	genesis, start := state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}, state.Command{Rollout: &rollout.Command{Start: 1}}
+	genesis, start := apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}, apply.Command{Rollout: &rollout.Command{Start: 1}}
 	apitest.Must(c.replica.Apply(time.Now(), [][]byte{genesis.Encode(), start.Encode()}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var submitting sync.WaitGroup
 	defer submitting.Wait()
 	defer cancel()
 	submit := func(name string, count *atomic.Int32, times int32) {
-		submitting.Go(func() { _, _ = c.Submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: name}}) })
+		submitting.Go(func() { _, _ = c.Submit(ctx, &apply.Command{CreateTenant: &apply.CreateTenant{Name: name}}) })
 		for count.Load() < times {
 			apitest.Must(0, ctx.Err())
 			time.Sleep(10 * time.Millisecond)

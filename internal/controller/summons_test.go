@@ -10,7 +10,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -29,24 +30,24 @@ func TestALeaderSummonsAWitnessThatIsOffUnlessItsClusterIsRestored(t *testing.T)
 			c := &controller{Config: Config{Node: new(home.Controller)}, replica: replica.New(time.Now(), replica.Config{Salt: 1})}
 			c.Node.ID = 1
 			c.leadership.Store(&leadership{leader: 1})
-			must := func(command state.Command) state.Result {
+			must := func(command apply.Command) model.Result {
 				result := apitest.Must(c.replica.Apply(time.Now(), [][]byte{command.Encode()}))[0].Result
 				if result.Err != nil {
 					t.Fatal(result.Err)
 				}
 				return result
 			}
-			operator := must(state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Token
-			h := must(state.Command{Actor: operator, EnrolHost: &state.EnrolHost{Name: "h", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}, Key: state.HashToken("h")}}).Host
+			operator := must(apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: model.HashToken("secret"), Revision: revision.Current}}).Token
+			h := must(apply.Command{Actor: operator, EnrolHost: &apply.EnrolHost{Name: "h", Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}, Key: model.HashToken("h")}}).Host
 			at := policy.EndpointFrom(witness.LocalAddr().(*net.UDPAddr).AddrPort())
-			must(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: policy.Endpoint{Addr: at.Addr, Port: 1}, Witness: at, Lease: time.Second}}})
-			must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: h, Addr: at}}}}})
+			must(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: policy.Endpoint{Addr: at.Addr, Port: 1}, Witness: at, Lease: time.Second}}})
+			must(apply.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: []rollout.Seat{{Host: h, Addr: at}}}}})
 			patience := time.Minute
 			if restored {
-				must(state.Command{Restore: &state.Restore{Epoch: 2, OperatorToken: state.HashToken("secret"), Revision: revision.Current}})
+				must(apply.Command{Restore: &apply.Restore{Epoch: 2, OperatorToken: model.HashToken("secret"), Revision: revision.Current}})
 				patience = 2 * timing.Renew
 			}
-			must(state.Command{Actor: operator, DeclareHostOff: &state.HostCommand{Host: h}})
+			must(apply.Command{Actor: operator, DeclareHostOff: &apply.HostCommand{Host: h}})
 
 			ctx, cancel := context.WithCancel(t.Context())
 			var running sync.WaitGroup

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -12,13 +14,13 @@ import (
 
 // sweepLoop has the leader stop or start the VMs that suspensions and resumptions have left, in about a tenth of the applier's time.
 func (c *controller) sweepLoop(ctx context.Context) {
-	const pace = state.SweptAtOnce * time.Second / 10_000
+	const pace = model.SweptAtOnce * time.Second / 10_000
 	var due id.Tenant
 	for wait := timing.Share; pause.For(ctx, wait) == nil; {
-		c.Peek(func(s *state.State) { due = s.NextPowerSweep(due) })
+		c.Peek(func(s *store.View) { due = s.NextPowerSweep(due) })
 		wait = timing.Share
 		if due != 0 && c.leadership.Load().leader == c.Node.ID {
-			_, _ = c.Submit(ctx, &state.Command{PowerSweep: due}) // The next turn tries again.
+			_, _ = c.Submit(ctx, &apply.Command{PowerSweep: due}) // The next turn tries again.
 			wait = pace
 		}
 	}
@@ -29,10 +31,10 @@ func (c *controller) choreLoop(ctx context.Context) {
 	for pause.For(ctx, time.Second) == nil {
 		var due bool
 		if c.leadership.Load().leader == c.Node.ID {
-			c.Peek(func(s *state.State) { due = s.ChoresDue(c.Present().Time) })
+			c.Peek(func(s *store.View) { due = s.ChoresDue(c.Present().Time) })
 		}
 		if due {
-			_, _ = c.Submit(ctx, &state.Command{BeginChores: &struct{}{}}) // The next turn tries again.
+			_, _ = c.Submit(ctx, &apply.Command{BeginChores: &struct{}{}}) // The next turn tries again.
 		}
 	}
 }

@@ -8,7 +8,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -21,31 +22,31 @@ const (
 )
 
 // Present tells the cluster's time, and the date.
-func (c *controller) Present() state.Present {
+func (c *controller) Present() model.Present {
 	return c.replica.State().Clock().Present(c.steady(), c.Wall)
 }
 
 // reading is the cluster's time, for the packages that count in time.Time.
 func (c *controller) reading() time.Time { return c.Present().Time.Reading() }
 
-func (c *controller) steady() state.SteadyReading {
-	return state.SteadyReading{Clock: c.steadyClock, MS: c.Now().UnixMilli()}
+func (c *controller) steady() model.SteadyReading {
+	return model.SteadyReading{Clock: c.steadyClock, MS: c.Now().UnixMilli()}
 }
 
 // nameSteadyClock gives the same name until the machine reboots, so the log's mark outlasts a restart.
-func (c *controller) nameSteadyClock(node uint64) state.SteadyClock {
-	return state.SteadyClock(fingerprint.Of(&c.boot).Then(fingerprint.Sum(node)))
+func (c *controller) nameSteadyClock(node uint64) model.SteadyClock {
+	return model.SteadyClock(fingerprint.Of(&c.boot).Then(fingerprint.Sum(node)))
 }
 
 // stamp times a command as the leader logs it. It may have been long on its way.
 func (c *controller) stamp(command []byte) []byte {
 	steady := c.steady()
-	return state.Stamp(command, c.replica.State().Clock().Present(steady, c.Wall).Time, steady)
+	return apply.Stamp(command, c.replica.State().Clock().Present(steady, c.Wall).Time, steady)
 }
 
 // clockMessage is the leader's question or, with Readings, the answer to it.
 type clockMessage struct {
-	Asked    state.SteadyReading `cbor:"1,keyasint"`
+	Asked    model.SteadyReading `cbor:"1,keyasint"`
 	Readings *clock.Readings     `cbor:"2,keyasint,omitzero"`
 }
 
@@ -55,7 +56,7 @@ func (m clockMessage) encode() []byte {
 }
 
 func (c *controller) readings() *clock.Readings {
-	return &clock.Readings{Hosts: c.replica.HostClocks(c.Now()), Steady: c.steady(), Wall: state.DateOf(c.Wall())}
+	return &clock.Readings{Hosts: c.replica.HostClocks(c.Now()), Steady: c.steady(), Wall: model.DateOf(c.Wall())}
 }
 
 // hearClock reports whether a message was a clockMessage.
@@ -99,11 +100,11 @@ func (c *controller) clockLoop(ctx context.Context) {
 	}
 }
 
-func (c *controller) setClock(ctx context.Context, set *state.SetClock) {
+func (c *controller) setClock(ctx context.Context, set *apply.SetClock) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	was := c.Present()
-	_, _ = c.Submit(ctx, &state.Command{SetClock: set}) // else next time
+	_, _ = c.Submit(ctx, &apply.Command{SetClock: set}) // else next time
 	switch now := c.Present(); {
 	case was.Guessed && !now.Guessed && set.AfterGap:
 		c.Log.Info("no machine has run since the clock stopped, so it goes on by their wall clocks", "date", now.Date().String())
@@ -113,7 +114,7 @@ func (c *controller) setClock(ctx context.Context, set *state.SetClock) {
 }
 
 // timeToEnd gives the leader a time that every controller has reached, unless the clock is stopped.
-func (c *controller) timeToEnd() (_ state.Time, leads bool) {
+func (c *controller) timeToEnd() (_ model.Time, leads bool) {
 	now := c.Present()
 	return now.Time.Add(-clock.Slack), !now.Guessed && c.leads()
 }
@@ -127,10 +128,10 @@ func (c *controller) expireLoop(ctx context.Context) {
 		}
 		s := c.replica.State()
 		if s.FloatingHasRested(now) {
-			_, _ = c.Submit(ctx, &state.Command{ReturnFloating: &struct{}{}}) // else next time
+			_, _ = c.Submit(ctx, &apply.Command{ReturnFloating: &struct{}{}}) // else next time
 		}
 		if ended := s.ExpiredTokens(now); len(ended) > 0 {
-			_, _ = c.Submit(ctx, &state.Command{Expired: ended[:min(len(ended), expiredAtOnce)]}) // else next time
+			_, _ = c.Submit(ctx, &apply.Command{Expired: ended[:min(len(ended), expiredAtOnce)]}) // else next time
 		}
 	}
 }
@@ -138,13 +139,13 @@ func (c *controller) expireLoop(ctx context.Context) {
 // deadlineLoop has the leader end the rules and blocks whose time is up.
 // No scheduler admits these commands, so it keeps them to a few thousand tenants a second.
 func (c *controller) deadlineLoop(ctx context.Context) {
-	const pace = state.ExpiredAtOnce * time.Second / 2500
-	var turns state.ExpiryTurns
+	const pace = model.ExpiredAtOnce * time.Second / 2500
+	var turns apply.ExpiryTurns
 	for wait := time.Duration(0); pause.For(ctx, wait) == nil; {
 		wait = clock.Every
 		if now, leads := c.timeToEnd(); leads {
 			if due := turns.Next(c.replica.State(), now); due != nil {
-				_, _ = c.Submit(ctx, &state.Command{Expire: due}) // else next time
+				_, _ = c.Submit(ctx, &apply.Command{Expire: due}) // else next time
 				wait = pace
 			}
 		}

@@ -5,7 +5,8 @@ import (
 	"errors"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
 )
 
@@ -13,10 +14,10 @@ import (
 func (c *controller) newUsageKeeper() *usage.Keeper {
 	return usage.NewKeeper(c.Node.OpenUsage(c.Log), usage.Config{
 		Time: c.reading, Sighting: c.Sighting, CallHost: c.CallHost, Peers: c.usagePeers, Client: c.history.peers, Secret: c.Node.HistorySecret(),
-		Read: func(ctx context.Context) (*state.State, error) {
+		Read: func(ctx context.Context) (*store.View, error) {
 			err := c.readLog(ctx)
 			if err == nil && c.Present().Guessed {
-				err = errors.New(state.NoTime)
+				err = errors.New(model.NoTime)
 			}
 			return c.replica.State(), err
 		},

@@ -18,7 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/hugepages"
@@ -80,7 +80,7 @@ var apiName = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
 
 func (f *controllerFlags) spec(voter bool) (spec home.ControllerSpec, err error) {
 	spec = home.ControllerSpec{Name: fold.Text(f.name), Zone: f.zone, Voter: voter}
-	if err := state.CheckZone(f.zone); err != nil {
+	if err := model.CheckZone(f.zone); err != nil {
 		return spec, fmt.Errorf("--zone: %w", err)
 	}
 	for _, name := range f.apiNames {

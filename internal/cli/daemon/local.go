@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // onLocalSocket makes a command call the controller that runs on this machine, with no token.
@@ -69,7 +69,7 @@ func newTokenCommand() *cobra.Command {
 		if err := operator.Save(save); err != nil {
 			return err
 		}
-		token, err := s.Client.CreateToken(s.Context(), client.TokenSpec{Name: "root-operator", Role: client.RoleOperator, SecretSHA256: fmt.Sprintf("%x", state.HashToken(operator.Token))})
+		token, err := s.Client.CreateToken(s.Context(), client.TokenSpec{Name: "root-operator", Role: client.RoleOperator, SecretSHA256: fmt.Sprintf("%x", model.HashToken(operator.Token))})
 		if err != nil {
 			return errors.Join(err, os.Remove(save))
 		}

@@ -15,6 +15,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
@@ -23,9 +25,9 @@ import (
 
 func smallCluster(at revision.Number) (_ *state.Live, tenant id.Tenant) {
 	s := state.New()
-	operator := s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: at}}).Token
-	s.Apply(&state.Command{Actor: operator, EnrolHost: &state.EnrolHost{Name: "host-1", Capacity: state.Size{CPUs: 1, MemoryMiB: 1}}})
-	return s, s.Apply(&state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant
+	operator := s.Apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: at}}).Token
+	s.Apply(&apply.Command{Actor: operator, EnrolHost: &apply.EnrolHost{Name: "host-1", Capacity: model.Size{CPUs: 1, MemoryMiB: 1}}})
+	return s, s.Apply(&apply.Command{Actor: operator, CreateTenant: &apply.CreateTenant{Name: "acme"}}).Tenant
 }
 
 func nothing(io.Writer) error { return nil }

@@ -11,17 +11,18 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestQuotaChangesThatOverlapAreBothKept(t *testing.T) {
 	c, _ := withWeb(t)
 	ctx, acme := t.Context(), c.Operator.Tenant("acme")
-	var held *state.Command // has read the quotas, and is still on its way to the log
-	c.Set(apitest.Faults{Instead: func(cmd *state.Command) *state.Command {
+	var held *apply.Command // has read the quotas, and is still on its way to the log
+	c.Set(apitest.Faults{Instead: func(cmd *apply.Command) *apply.Command {
 		held = cmd
-		return &state.Command{}
+		return &apply.Command{}
 	}})
 	send(t, c, c.Access.Token, "PATCH /v1/tenants/acme/quota", `{"vms": 0}`)
 	c.Set(apitest.Faults{})
@@ -127,7 +128,7 @@ func TestAReplayThatDoesNotKnowItsTenantNamesNone(t *testing.T) {
 
 type forgetsTenants struct{ api.Backend }
 
-func (b forgetsTenants) Submit(ctx context.Context, c *state.Command) (state.Result, error) {
+func (b forgetsTenants) Submit(ctx context.Context, c *apply.Command) (model.Result, error) {
 	result, err := b.Backend.Submit(ctx, c)
 	result.Tenant = id.Fleet
 	return result, err

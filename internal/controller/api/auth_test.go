@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // openToTenants lists the routes that a tenant may call outside its own path, and
@@ -192,9 +193,9 @@ func TestAStaleReplicaJudgesTokensByTheLog(t *testing.T) {
 // unborn is a controller whose log works, but does not yet hold the cluster's first command.
 type unborn struct{ api.Backend }
 
-func (unborn) Peek(f func(*state.State)) { f(state.New().View) }
+func (unborn) Peek(f func(*store.View)) { f(state.New().View) }
 
-func (u unborn) Read(_ context.Context, f func(*state.State)) error {
+func (u unborn) Read(_ context.Context, f func(*store.View)) error {
 	u.Peek(f)
 	return nil
 }

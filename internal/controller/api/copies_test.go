@@ -16,7 +16,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 func TestAControllerStaysUntilItsHistoryIsCopied(t *testing.T) {
@@ -29,12 +31,12 @@ func TestAControllerStaysUntilItsHistoryIsCopied(t *testing.T) {
 		defer server.Close()
 		addr := server.Listener.Addr().String()
 		peers[addr] = history.Peer{Client: server.Client(), Addr: addr, Secret: "secret"}
-		record := &state.Controller{Node: uint64(70 + i), Name: []string{"old", "new"}[i], APIAddr: addr, HostsAddr: addr, PeerAddr: addr}
-		if refused := must(c.Submit(ctx, &state.Command{PutController: record})).Err; refused != nil {
+		record := &model.Controller{Node: uint64(70 + i), Name: []string{"old", "new"}[i], APIAddr: addr, HostsAddr: addr, PeerAddr: addr}
+		if refused := must(c.Submit(ctx, &apply.Command{PutController: record})).Err; refused != nil {
 			t.Fatal(refused)
 		}
 	}
-	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version()) })
+	c.Peek(func(st *store.View) { newcomer.Loaded(st.Ledger().Version()) })
 	newcomer.Flush()
 	server := api.New(c.Backend, api.Options{History: newcomer, HistoryAt: func(addr string) history.Peer { return peers[addr] }})
 	ask := func(method, path string) *httptest.ResponseRecorder {
@@ -64,12 +66,12 @@ func TestAControllerThatRunsStaysUntilItHasSaidWhatHistoryItHas(t *testing.T) {
 	closed.Close()
 	addr := closed.Listener.Addr().String()
 	for name, node := range map[string]uint64{"running": uint64(c.Backend.Consensus().Status().ID), "dead": 70} {
-		record := &state.Controller{Node: node, Name: name, APIAddr: addr, HostsAddr: addr, PeerAddr: addr}
-		if refused := must(c.Submit(ctx, &state.Command{PutController: record})).Err; refused != nil {
+		record := &model.Controller{Node: node, Name: name, APIAddr: addr, HostsAddr: addr, PeerAddr: addr}
+		if refused := must(c.Submit(ctx, &apply.Command{PutController: record})).Err; refused != nil {
 			t.Fatal(refused)
 		}
 	}
-	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version()) })
+	c.Peek(func(st *store.View) { newcomer.Loaded(st.Ledger().Version()) })
 	newcomer.Flush()
 	server := api.New(c.Backend, api.Options{History: newcomer, HistoryAt: func(addr string) history.Peer { return history.Peer{Client: closed.Client(), Addr: addr} }})
 	if got := serveAsOperator(t, c, server, http.MethodDelete, "/v1/controllers/running"); !strings.Contains(got.Body.String(), "may have history") {
@@ -112,8 +114,8 @@ func TestStatusAnswersInTimeAfterASlowRollCall(t *testing.T) {
 	defer far.Close()
 	addr := far.Listener.Addr().String()
 	for name, at := range map[string]string{"far": addr, "closed": closed.Addr().String()} {
-		record := &state.Controller{Node: uint64(80 + len(name)), Name: name, APIAddr: at, HostsAddr: at, PeerAddr: at}
-		if refused := must(c.Submit(ctx, &state.Command{PutController: record})).Err; refused != nil {
+		record := &model.Controller{Node: uint64(80 + len(name)), Name: name, APIAddr: at, HostsAddr: at, PeerAddr: at}
+		if refused := must(c.Submit(ctx, &apply.Command{PutController: record})).Err; refused != nil {
 			t.Fatal(refused)
 		}
 	}

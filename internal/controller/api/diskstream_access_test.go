@@ -14,7 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
 )
 
@@ -56,8 +56,8 @@ func TestAControllerThatIsCutOffHoldsAnExportBack(t *testing.T) {
 			var healing sync.WaitGroup
 			defer healing.Wait()
 			err := exportWhile(t, acme.TenantClient, func() {
-				var stale *state.State
-				c.Peek(func(st *state.State) { stale = st })
+				var stale *store.View
+				c.Peek(func(st *store.View) { stale = st })
 				if revoked {
 					must(0, c.Operator.RevokeToken(t.Context(), acme.Token.ID))
 				}

@@ -8,7 +8,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -90,7 +91,7 @@ func TestExplainDoubtsATimedRuleWhileTheClockIsStopped(t *testing.T) {
 	brief.Term = client.For(time.Hour)
 	must(acme.AddRule(ctx, "default", brief))
 	must(acme.AddRule(ctx, "default", rule("ingress tcp/80 from default")))
-	must(c.Submit(ctx, &state.Command{Steady: state.SteadyReading{Clock: state.Offline}, Rollout: new(rollout.Command)}))
+	must(c.Submit(ctx, &apply.Command{Steady: model.SteadyReading{Clock: model.Offline}, Rollout: new(rollout.Command)}))
 	for traffic, sure := range map[string]bool{"tcp/22": false, "tcp/80": true} {
 		if got := must(acme.Explain(ctx, "a", "b", traffic)); got.InForce != sure || !got.Allowed {
 			t.Errorf("%s is explained as %+v", traffic, got)

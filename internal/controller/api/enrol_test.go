@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
@@ -19,7 +19,7 @@ func joinCalledOff(t *testing.T, c *apitest.Cluster, role client.Role, join func
 	before, _ := c.Snapshot()
 	ended := make(chan error)
 	go func() { ended <- join(c.Operator.WithToken(token.Secret)) }()
-	must(0, c.Await(t.Context(), 0, func(st *state.State) bool { return st.Ledger().Version() > before.Ledger().Version() }))
+	must(0, c.Await(t.Context(), 0, func(st *store.View) bool { return st.Ledger().Version() > before.Ledger().Version() }))
 	must(0, callOff(token.ID))
 	c.Set(apitest.Faults{})
 	return <-ended

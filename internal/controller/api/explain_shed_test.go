@@ -5,7 +5,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -19,7 +21,7 @@ func TestAFlowIsNotInForceOnAHostThatHasShedItsTenant(t *testing.T) {
 	}
 	own, _ := id.ParseTenant(string(acme.ID))
 	var hosts []id.Host
-	c.Peek(func(st *state.State) {
+	c.Peek(func(st *store.View) {
 		for h := range st.Ledger().Hosts() {
 			hosts = append(hosts, h.ID)
 		}
@@ -33,7 +35,7 @@ func TestAFlowIsNotInForceOnAHostThatHasShedItsTenant(t *testing.T) {
 		"too many to name": {[]id.Tenant{own + 1, own + 2, own + 3, own + 4, own}, false},
 	} {
 		for _, host := range hosts {
-			must(c.Submit(ctx, &state.Command{Note: &state.HostNote{Host: host, Faults: []string{wire.ShedFault(try.shed)}}}))
+			must(c.Submit(ctx, &apply.Command{Note: &model.HostNote{Host: host, Faults: []string{wire.ShedFault(try.shed)}}}))
 		}
 		if got := must(acme.Explain(ctx, "a", "b", "tcp/80")); !got.Allowed || got.InForce != try.inForce {
 			t.Errorf("%s: got %+v", name, got)

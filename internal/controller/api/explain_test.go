@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
@@ -32,7 +32,7 @@ func TestExplainAgreesWithTheFilter(t *testing.T) {
 
 	tenant, _ := id.ParseTenant(string(acme.ID))
 	var set policy.Set
-	c.Peek(func(st *state.State) {
+	c.Peek(func(st *store.View) {
 		network, _ := st.Ledger().Network()
 		table := must(policy.LoadTable(st.Ledger().Table(tenant).Encode(), st.Ledger().Floor(tenant)))
 		u := policy.Update{Epoch: 1, Reset: true, Network: &network, Loads: []policy.Load{{Tenant: tenant, Table: table}}}

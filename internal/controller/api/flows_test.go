@@ -13,7 +13,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -98,7 +100,7 @@ type hostsThatRefused struct {
 	now time.Time
 }
 
-func (h hostsThatRefused) Present() state.Present { return state.Present{Time: state.TimeOf(h.now)} }
+func (h hostsThatRefused) Present() model.Present { return model.Present{Time: model.TimeOf(h.now)} }
 
 func TestARefusalNamesTheQuarantineOfItsTime(t *testing.T) {
 	c, tenant := probeCluster(t)
@@ -178,8 +180,8 @@ func TestAPeerIsAlsoFoundAtItsFloatingAddress(t *testing.T) {
 func TestAnAddressesHoldersDoNotPassOverWhatARestoreLost(t *testing.T) {
 	c, _ := withVM(t)
 	floating := giveFloating(t, c.Operator, "a")
-	backup := state.BackupPoint{Taken: state.TimeOf(time.Now())}
-	c.Peek(func(st *state.State) { backup.Version = st.Ledger().Version() })
+	backup := model.BackupPoint{Taken: model.TimeOf(time.Now())}
+	c.Peek(func(st *store.View) { backup.Version = st.Ledger().Version() })
 	c.RestoreAt(backup)
 	c.Resume()
 	owners := must(c.Operator.PortOwners(t.Context(), floating, 0, client.PortQuery{Within: time.Hour}))
@@ -203,8 +205,8 @@ func (hostsWithWholeLogs) CallHost(_ context.Context, _ id.Host, call vm.Call) (
 }
 
 // Present leaves room for questions about what follows the test's changes.
-func (hostsWithWholeLogs) Present() state.Present {
-	return state.Present{Time: state.TimeOf(time.Now().Add(2 * time.Hour))}
+func (hostsWithWholeLogs) Present() model.Present {
+	return model.Present{Time: model.TimeOf(time.Now().Add(2 * time.Hour))}
 }
 
 func TestAHostsLogDoesNotSpeakForARemovedOneThatSharedItsAddress(t *testing.T) {
@@ -213,11 +215,11 @@ func TestAHostsLogDoesNotSpeakForARemovedOneThatSharedItsAddress(t *testing.T) {
 	for i, name := range []string{"stays", "goes"} {
 		c.AddHost(name)
 		join := rollout.Join{Token: 1, Lease: time.Second, Tunnel: policy.Endpoint{Addr: 0xc6130001 + policy.Addr(i), Port: 4789}, NAT: 0xc0000201}
-		c.Peek(func(st *state.State) {
+		c.Peek(func(st *store.View) {
 			h, _ := st.HostNamed(name)
 			join.Host, join.After = h.ID, st.Ledger().Host(h.ID).Latest
 		})
-		must(c.Submit(t.Context(), &state.Command{Rollout: &rollout.Command{Join: &join}}))
+		must(c.Submit(t.Context(), &apply.Command{Rollout: &rollout.Command{Join: &join}}))
 	}
 	expectGaps := func(at time.Time, want int) {
 		t.Helper()

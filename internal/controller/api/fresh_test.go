@@ -8,7 +8,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // setBack returns a function that puts the replica back to the present state, until its next linearizable read.
@@ -110,15 +111,15 @@ func TestASuccessIsNotRepeatedAsARefusal(t *testing.T) {
 func TestARemovalThatBrokeOffIsNotCalledRefused(t *testing.T) {
 	c, _ := withWeb(t)
 	ctx := t.Context()
-	must(c.Submit(ctx, &state.Command{PutController: &state.Controller{Node: 9, Name: "spare", APIAddr: "a:1", HostsAddr: "a:2", PeerAddr: "a:3"}}))
+	must(c.Submit(ctx, &apply.Command{PutController: &model.Controller{Node: 9, Name: "spare", APIAddr: "a:1", HostsAddr: "a:2", PeerAddr: "a:3"}}))
 	remove := func(key string) answer {
 		return send(t, c, c.Access.Token, "DELETE /v1/controllers/spare", "", "Idempotency-Key", key)
 	}
-	c.Set(apitest.Faults{Instead: func(cmd *state.Command) *state.Command {
+	c.Set(apitest.Faults{Instead: func(cmd *apply.Command) *apply.Command {
 		if cmd.RemoveController == nil {
 			return nil
 		}
-		return &state.Command{RemoveController: cmd.RemoveController} // the leader's own
+		return &apply.Command{RemoveController: cmd.RemoveController} // the leader's own
 	}})
 	first := remove("k")
 	c.Set(apitest.Faults{})

@@ -12,7 +12,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -229,15 +231,15 @@ func TestThePastHasTheMachinesOfItsTime(t *testing.T) {
 	allowed := map[time.Time][2]bool{tick(): {true, true}}
 	c.AddHost("host-4")
 	allowed[tick()] = [2]bool{false, true}
-	controller := &state.Controller{Node: 70, Name: "ctl", APIAddr: "192.0.2.7:1", HostsAddr: "192.0.2.7:2", PeerAddr: "192.0.2.7:3"}
-	must(c.Submit(ctx, &state.Command{PutController: controller}))
+	controller := &model.Controller{Node: 70, Name: "ctl", APIAddr: "192.0.2.7:1", HostsAddr: "192.0.2.7:2", PeerAddr: "192.0.2.7:3"}
+	must(c.Submit(ctx, &apply.Command{PutController: controller}))
 	allowed[tick()] = [2]bool{false, false}
 	must(c.Operator.RevokeHost(ctx, "host-4", client.NoWait()))
 	c.Fence("host-4")
 	c.Fence("host-4")
 	must(0, c.Operator.RemoveHost(ctx, "host-4"))
 	allowed[tick()] = [2]bool{true, false}
-	must(c.Submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: 70}}))
+	must(c.Submit(ctx, &apply.Command{RemoveController: &apply.RemoveController{Node: 70}}))
 	for at, want := range allowed {
 		for i, to := range []string{"198.18.0.4", "192.0.2.7"} {
 			if got := must(acme.ExplainAt(ctx, client.AtTime(at), "a", to, "tcp/1")); got.Allowed != want[i] || !got.InForce {
@@ -422,8 +424,8 @@ func TestAnswersCrossARestoreOnlyUpToItsBackup(t *testing.T) {
 	for _, lacks := range []id.Version{0, 1} { // versions of the state, at the end of the history
 		t.Run(fmt.Sprint(lacks), func(t *testing.T) {
 			c, acme := withVM(t)
-			backup := state.BackupPoint{Taken: state.TimeOf(time.Now()) + 5}
-			c.Peek(func(st *state.State) { backup.Version = st.Ledger().Version() })
+			backup := model.BackupPoint{Taken: model.TimeOf(time.Now()) + 5}
+			c.Peek(func(st *store.View) { backup.Version = st.Ledger().Version() })
 			last := client.Version(backup.Version)
 			backup.Version += lacks
 			time.Sleep(10 * time.Millisecond)
@@ -468,7 +470,7 @@ func TestWhatARestoreUndidIsNoGap(t *testing.T) {
 			t.Errorf("missing %+v and undone %+v; want %d and %d, and the gauge to agree", page.Missing, page.Undone, wantGaps, wantUndone)
 		}
 	}
-	c.RestoreAt(state.BackupPoint{})
+	c.RestoreAt(model.BackupPoint{})
 	c.Resume()
 	check(0, 1)
 	st, _ := c.Snapshot()

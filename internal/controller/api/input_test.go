@@ -8,7 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 func TestNothingInARequestIsIgnored(t *testing.T) {
@@ -57,7 +57,7 @@ func TestShortListsHavePagesToo(t *testing.T) {
 func TestWhatNeedsNoStateToRefuseStaysOutOfTheLog(t *testing.T) {
 	c, acme := withVM(t)
 	version := func() (v uint64) {
-		c.Peek(func(st *state.State) { v = uint64(st.Ledger().Version()) })
+		c.Peek(func(st *store.View) { v = uint64(st.Ledger().Version()) })
 		return v
 	}
 	const changes = "POST /v1/tenants/acme/changes"

@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 )
 
 // keptWaiting returns a queue whose leader answers each claim of the slot, and never grants one.
@@ -32,7 +32,7 @@ func keptWaiting(claimed *atomic.Bool) (writes *admission.Queue) {
 	})
 	holder = admission.New(never, func(e scheduler.Envelope) { holds.CompareAndSwap(nil, &e.Payload) })
 	holder.SetLeader(1)
-	holder.Leave(must(holder.Enter(context.Background(), scheduler.Request{Impact: state.Impact{Work: 5000}, Deadline: time.Now().Add(time.Hour)})), true, 1)
+	holder.Leave(must(holder.Enter(context.Background(), scheduler.Request{Impact: change.Impact{Work: 5000}, Deadline: time.Now().Add(time.Hour)})), true, 1)
 	writes = admission.New(never, func(e scheduler.Envelope) {
 		claimed.Store(true)
 		leader.Receive(3, *holds.Load())

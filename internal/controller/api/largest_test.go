@@ -12,7 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 func TestLargestRequests(t *testing.T) {
@@ -42,7 +42,7 @@ func applyTheLargestExport(t *testing.T) {
 
 func sendTheMostEdits(t *testing.T) {
 	_, acme := withWeb(t)
-	edits := make([]client.Edit, state.MaxEdits)
+	edits := make([]client.Edit, model.MaxEdits)
 	for i := range edits {
 		edits[i].UpdateGroup = &client.UpdateGroup{Group: "web", GroupPatch: client.GroupPatch{Rules: &[]client.Rule{}, Description: new(fmt.Sprint(i))}}
 	}
@@ -52,7 +52,7 @@ func sendTheMostEdits(t *testing.T) {
 func overtakeAList(t *testing.T) {
 	_, acme := withWeb(t)
 	ctx := t.Context()
-	edits := make([]client.Edit, state.MaxEdits)
+	edits := make([]client.Edit, model.MaxEdits)
 	for i := range edits {
 		edits[i].CreateGroup = &client.GroupSpec{Name: fmt.Sprint("g", i)}
 	}

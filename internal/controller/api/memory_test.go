@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -137,7 +137,7 @@ func (b *stalled) AwaitEnforced(ctx context.Context, _ id.Tenant, _ id.Version) 
 	return ctx.Err()
 }
 
-func (b *stalled) Read(ctx context.Context, f func(*state.State)) error {
+func (b *stalled) Read(ctx context.Context, f func(*store.View)) error {
 	b.reads.Add(1)
 	time.Sleep(b.readTime)
 	return b.Backend.Read(ctx, f)
@@ -203,7 +203,7 @@ func TestUnknownTokensWaitForTheLogWithinABound(t *testing.T) {
 // slowViews is a cluster whose state takes long to look at.
 type slowViews struct{ api.Backend }
 
-func (b slowViews) Peek(f func(*state.State)) {
+func (b slowViews) Peek(f func(*store.View)) {
 	time.Sleep(100 * time.Millisecond)
 	b.Backend.Peek(f)
 }

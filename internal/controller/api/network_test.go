@@ -8,15 +8,16 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-func note(t *testing.T, c *apitest.Cluster, n state.HostNote) {
+func note(t *testing.T, c *apitest.Cluster, n model.HostNote) {
 	n.Host, _ = id.ParseHost(string(must(c.Operator.Host(t.Context(), "host-1")).ID))
-	must(c.Submit(t.Context(), &state.Command{Note: &n}))
+	must(c.Submit(t.Context(), &apply.Command{Note: &n}))
 }
 
 func TestExplainFollowsTheOpenNetworksAndTheResolvers(t *testing.T) {
@@ -29,8 +30,8 @@ func TestExplainFollowsTheOpenNetworksAndTheResolvers(t *testing.T) {
 		func() {},
 		func() { must(c.Operator.OpenNetwork(ctx, "192.168.7.0/24")) },
 		func() { must(c.Operator.CloseNetwork(ctx, "192.168.0.0/16")) },
-		func() { note(t, c, state.HostNote{Resolvers: []policy.Addr{192<<24 | 168<<16 | 7<<8 | 53}}) },
-		func() { note(t, c, state.HostNote{}) },
+		func() { note(t, c, model.HostNote{Resolvers: []policy.Addr{192<<24 | 168<<16 | 7<<8 | 53}}) },
+		func() { note(t, c, model.HostNote{}) },
 	} {
 		step()
 		want := i%2 == 1
@@ -94,7 +95,7 @@ func TestStatusFailsWhileVMsCanReachAHost(t *testing.T) {
 	for i := range policy.Addr(wire.MaxExposed) {
 		addrs = append(addrs, 198<<24|51<<16|100<<8+i)
 	}
-	note(t, c, state.HostNote{Exposed: new(addrs[:1])})
+	note(t, c, model.HostNote{Exposed: new(addrs[:1])})
 	must(c.Operator.OpenNetwork(ctx, "198.51.100.0/24"))
 	expect("")
 	must(c.Operator.OpenNetwork(ctx, "198.51.100.0/32"))
@@ -102,16 +103,16 @@ func TestStatusFailsWhileVMsCanReachAHost(t *testing.T) {
 	must(c.Operator.CloseNetwork(ctx, "198.51.100.0/24"))
 	expect("")
 	// A page leaves addresses out, so only a later report clears it.
-	note(t, c, state.HostNote{Exposed: &addrs, Page: wire.AddressPage{Next: addrs[0] + wire.MaxExposed, Whole: 1}})
+	note(t, c, model.HostNote{Exposed: &addrs, Page: wire.AddressPage{Next: addrs[0] + wire.MaxExposed, Whole: 1}})
 	expect("host-1 (perhaps others)")
-	note(t, c, state.HostNote{Exposed: &[]policy.Addr{}})
+	note(t, c, model.HostNote{Exposed: &[]policy.Addr{}})
 	expect("")
 }
 
 func TestStatusFailsForAResolverThatNoVMMayCall(t *testing.T) {
 	t.Parallel()
 	c := apitest.Start(t)
-	note(t, c, state.HostNote{Resolvers: []policy.Addr{192<<24 | 168<<16 | 53, 127<<24 | 53}})
+	note(t, c, model.HostNote{Resolvers: []policy.Addr{192<<24 | 168<<16 | 53, 127<<24 | 53}})
 	if problems := strings.Join(must(c.Operator.Status(t.Context())).Problems, "; "); !strings.Contains(problems, "VM's): 127.0.0.53") {
 		t.Errorf("the problems are %q", problems)
 	}

@@ -16,7 +16,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -26,10 +28,10 @@ type lagging struct {
 	writes *admission.Queue
 }
 
-func (l lagging) Submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+func (l lagging) Submit(ctx context.Context, cmd *apply.Command) (model.Result, error) {
 	result, err := l.Backend.Submit(ctx, cmd)
-	l.Peek(func(st *state.State) {
-		l.writes.Applied(scheduler.Change{Cost: state.Cost{Tenant: cmd.Change.Tenant, Deliveries: cmd.Impact(st).Deliveries}, Version: result.Version})
+	l.Peek(func(st *store.View) {
+		l.writes.Applied(scheduler.Change{Cost: apply.Cost{Tenant: cmd.Change.Tenant, Deliveries: cmd.Impact(st).Deliveries}, Version: result.Version})
 	})
 	return result, err
 }
@@ -86,7 +88,7 @@ type slowLog struct {
 	turn chan struct{}
 }
 
-func (l slowLog) Submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+func (l slowLog) Submit(ctx context.Context, cmd *apply.Command) (model.Result, error) {
 	l.turn <- struct{}{}
 	defer func() { <-l.turn }()
 	time.Sleep(5 * time.Millisecond)

@@ -10,7 +10,9 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -69,8 +71,8 @@ func TestWhoHadAnAddressDuringARestoresHoldIsNotKnown(t *testing.T) {
 			t.Errorf("got %d, %+v and %d, want %d", status, owners, got, want)
 		}
 	}
-	backup := state.BackupPoint{Taken: state.TimeOf(time.Now())}
-	c.Peek(func(st *state.State) { backup.Version = st.Ledger().Version() })
+	backup := model.BackupPoint{Taken: model.TimeOf(time.Now())}
+	c.Peek(func(st *store.View) { backup.Version = st.Ledger().Version() })
 	c.RestoreAt(backup)
 	review := time.Now().Add(30 * time.Minute)
 	c.Set(apitest.Faults{ClockOffset: time.Hour})
@@ -124,12 +126,12 @@ func TestExplainOfThePastSeesABlockOfAMasqueradedCaller(t *testing.T) {
 // masqueradeFrom gives each host a NAT address, from a first one on.
 func masqueradeFrom(t *testing.T, c *apitest.Cluster, first policy.Addr) {
 	var joins []rollout.Join
-	c.Peek(func(st *state.State) {
+	c.Peek(func(st *store.View) {
 		for h := range st.Ledger().Hosts() {
 			joins = append(joins, rollout.Join{Host: h.ID, After: h.Latest, Token: 1, Lease: time.Second, Tunnel: h.Tunnel, NAT: first + policy.Addr(len(joins))})
 		}
 	})
 	for _, join := range joins {
-		must(c.Submit(t.Context(), &state.Command{Rollout: &rollout.Command{Join: &join}}))
+		must(c.Submit(t.Context(), &apply.Command{Rollout: &rollout.Command{Join: &join}}))
 	}
 }

@@ -8,7 +8,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -35,10 +36,10 @@ func wantFlows(t *testing.T, c *apitest.Cluster, tenant *apitest.Tenant, want bo
 		if e := must(tenant.Explain(t.Context(), from, to, "tcp/80")); e.Allowed != want || !e.InForce {
 			t.Errorf("%s: explain says %+v, want allowed: %v", flow, e, want)
 		}
-		c.Peek(func(st *state.State) {
+		c.Peek(func(st *store.View) {
 			owner, _ := id.ParseTenant(string(tenant.ID))
 			end := func(name string) policy.End {
-				if v := st.VM(owner, state.VMRef{Name: name}); v != nil {
+				if v := st.VM(owner, model.VMRef{Name: name}); v != nil {
 					return policy.End{Addr: v.Addr, VM: v.ID}
 				}
 				return policy.End{Addr: 1 << 24}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 func TestRuleSetsAgreeWithEveryOtherWayToEditRules(t *testing.T) {
@@ -70,7 +70,7 @@ func TestRuleSetsAreLimited(t *testing.T) {
 	acme, ctx := c.NewTenant("acme"), t.Context()
 	must(acme.CreateGroup(ctx, group("g")))
 	_, limited := mint(t, acme.Client, client.TokenSpec{Role: client.RoleTenant, Groups: []client.GroupID{"g"}})
-	for range state.MaxRuleSets {
+	for range model.MaxRuleSets {
 		must(limited.Tenant(acme.ID).PutRuleSet(ctx, "g", client.NewRuleSetID(), nil))
 	}
 	refusal(t, errOf(acme.PutRuleSet(ctx, "g", "more", nil)), client.CodeConflict, "the limit")

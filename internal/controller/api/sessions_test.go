@@ -8,7 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 func TestALinkSignsInOnceWithItsTokensRights(t *testing.T) {
@@ -26,7 +26,7 @@ func TestALinkSignsInOnceWithItsTokensRights(t *testing.T) {
 		_, secret, _ := strings.Cut(must(c.Operator.WithToken(reader.Secret).SignInLink(ctx)), "sign-in=")
 		return secret
 	}
-	hashOf := func(secret string) string { return fmt.Sprintf(`{"secret_sha256": "%x"}`, state.HashToken(secret)) }
+	hashOf := func(secret string) string { return fmt.Sprintf(`{"secret_sha256": "%x"}`, model.HashToken(secret)) }
 
 	link := makeLink()
 	expect(http.StatusUnauthorized, link, "GET /v1/whoami", "")
@@ -55,7 +55,7 @@ func TestASessionCannotOutlastItselfByAToken(t *testing.T) {
 	t.Parallel()
 	c := apitest.Start(t)
 	_, link, _ := strings.Cut(must(c.Operator.SignInLink(t.Context())), "sign-in=")
-	send(t, c, link, "POST /v1/session", fmt.Sprintf(`{"secret_sha256": "%x"}`, state.HashToken("session")))
+	send(t, c, link, "POST /v1/session", fmt.Sprintf(`{"secret_sha256": "%x"}`, model.HashToken("session")))
 	_, err := c.Operator.WithToken("session").CreateToken(t.Context(), client.TokenSpec{Role: client.RoleOperator})
 	if client.CodeOf(err) != client.CodeForbidden {
 		t.Errorf("a session that asks for a token gets %v", err)

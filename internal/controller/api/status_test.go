@@ -14,7 +14,9 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -34,9 +36,9 @@ func TestAClusterThatCommitsNothingIsNeitherReadyNorHealthy(t *testing.T) {
 
 func TestStatusNamesAHostThatCannotPull(t *testing.T) {
 	c := apitest.Start(t)
-	var h state.Host
-	c.Peek(func(st *state.State) { h, _ = st.HostNamed("host-2") })
-	must(c.Submit(t.Context(), &state.Command{Note: &state.HostNote{Host: h.ID, CutOff: true}}))
+	var h model.Host
+	c.Peek(func(st *store.View) { h, _ = st.HostNamed("host-2") })
+	must(c.Submit(t.Context(), &apply.Command{Note: &model.HostNote{Host: h.ID, CutOff: true}}))
 	if p := must(c.Operator.Status(t.Context())).Problems; len(p) != 1 || !strings.Contains(p[0], "cannot pull") || !strings.HasSuffix(p[0], ": host-2") {
 		t.Errorf("the problems are %q", p)
 	}
@@ -126,12 +128,12 @@ func TestCallersOfStatusShareTheirChecks(t *testing.T) {
 func TestStatusFailsWhileAHostsEarlierLeaseIsWaitedOut(t *testing.T) {
 	c := apitest.Start(t)
 	var old rollout.Host
-	c.Peek(func(st *state.State) {
+	c.Peek(func(st *store.View) {
 		h, _ := st.HostNamed("host-2")
 		old = *st.Ledger().Host(h.ID)
 	})
 	rollOut := func(command rollout.Command) []string {
-		must(c.Submit(t.Context(), &state.Command{Rollout: &command}))
+		must(c.Submit(t.Context(), &apply.Command{Rollout: &command}))
 		return must(c.Operator.Status(t.Context())).Problems
 	}
 	join := &rollout.Join{Host: old.ID, Token: 2, After: old.Latest, Tunnel: old.Tunnel, Lease: time.Second}
@@ -145,7 +147,7 @@ func TestStatusFailsWhileAHostsEarlierLeaseIsWaitedOut(t *testing.T) {
 
 func TestStatusNamesAControllerThatHasNotRecordedItself(t *testing.T) {
 	c := apitest.Start(t)
-	must(c.Submit(t.Context(), &state.Command{RemoveController: &state.RemoveController{Node: 1}}))
+	must(c.Submit(t.Context(), &apply.Command{RemoveController: &apply.RemoveController{Node: 1}}))
 	if p := must(c.Operator.Status(t.Context())).Problems; len(p) != 1 || !strings.Contains(p[0], "record its addresses") {
 		t.Errorf("the problems are %q", p)
 	}

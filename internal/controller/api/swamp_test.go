@@ -16,7 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -29,8 +29,8 @@ func swamped(t *testing.T, c *apitest.Cluster, name client.TenantID, lasts time.
 	writes.Hear(&scheduler.Backlog{Leader: id.Forever, Swampers: []scheduler.Swamper{{Tenant: tenant}}})
 	time.AfterFunc(lasts, func() { writes.Hear(&scheduler.Backlog{Leader: id.Forever}) })
 	synctest.Wait()
-	oneEdit := scheduler.Request{Tenant: tenant, Impact: state.Impact{Grants: true, Ops: 1, Deliveries: 1}}
-	saved := scheduler.Request{Tenant: tenant, Impact: state.Impact{Grants: true, Ops: 1024, Deliveries: 1024}}
+	oneEdit := scheduler.Request{Tenant: tenant, Impact: change.Impact{Grants: true, Ops: 1, Deliveries: 1}}
+	saved := scheduler.Request{Tenant: tenant, Impact: change.Impact{Grants: true, Ops: 1024, Deliveries: 1024}}
 	writes.Leave(must(writes.Enter(t.Context(), saved)), true, 1)
 	for range 32 - allowance {
 		writes.Leave(must(writes.Enter(t.Context(), oneEdit)), true, 1)

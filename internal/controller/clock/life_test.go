@@ -4,21 +4,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 // commitLate has the leader stamp an edit, which then waits for a quorum. No host confirms it.
-func (w *world) commitLate(late time.Duration, e state.Edit) {
-	c := w.stamped(state.Command{Change: &state.Change{Tenant: w.tenant, Edits: []state.Edit{e}}})
+func (w *world) commitLate(late time.Duration, e change.Edit) {
+	c := w.stamped(apply.Command{Change: &change.Change{Tenant: w.tenant, Edits: []change.Edit{e}}})
 	w.now = w.now.Add(late)
 	if err := w.Apply(c).Err; err != nil {
 		w.t.Fatal(err)
 	}
 }
 
-func (w *world) until(d time.Duration) state.Term {
-	return state.Term{Expires: state.DateOf(w.now.Add(d))}
+func (w *world) until(d time.Duration) model.Term {
+	return model.Term{Expires: model.DateOf(w.now.Add(d))}
 }
 
 func (w *world) liftsAt(n int, end time.Time) {
@@ -40,7 +42,7 @@ func TestABlocksLifeCountsFromItsCommit(t *testing.T) {
 			if had != 0 {
 				w.change(addBlock(1, w.until(had)))
 			}
-			w.commitLate(late, addBlock(1, state.Term{Life: life}))
+			w.commitLate(late, addBlock(1, model.Term{Life: life}))
 			if w.endWhatIsDue(); w.block(1) == nil {
 				t.Fatalf("a block that was committed %v late is lifted at once", late)
 			}
@@ -63,7 +65,7 @@ func TestALateCommitMovesNoEndThatWasGivenAsATime(t *testing.T) {
 func TestAnOutageJustAfterItsConfirmationLengthensNoBlock(t *testing.T) {
 	w := newWorld(t, 0, 1, 0)
 	end := w.now.Add(time.Hour)
-	w.change(addBlock(1, state.Term{Life: time.Hour}))
+	w.change(addBlock(1, model.Term{Life: time.Hour}))
 	w.now = w.now.Add(30 * time.Minute)
 	w.endWhatIsDue()
 	w.liftsAt(1, end)
@@ -72,7 +74,7 @@ func TestAnOutageJustAfterItsConfirmationLengthensNoBlock(t *testing.T) {
 // If a rule's life began as a block's does, the outage would be added to it.
 func TestAnOutageJustAfterItsCommitLengthensNoRule(t *testing.T) {
 	w := newWorld(t, 0, 1, 0)
-	w.commitLate(0, addRule(1, state.Term{Life: time.Hour}))
+	w.commitLate(0, addRule(1, model.Term{Life: time.Hour}))
 	w.now = w.now.Add(59 * time.Minute)
 	w.endsAfter(time.Minute, func() bool { return w.ruleEnd(1) != 0 })
 }
@@ -80,7 +82,7 @@ func TestAnOutageJustAfterItsCommitLengthensNoRule(t *testing.T) {
 // The rule is to last for 20 s, and is committed 15 s after the leader has stamped it.
 func TestKnownARulesLifeCountsFromBeforeItsCommit(t *testing.T) {
 	w := newWorld(t, 0, 1, 0)
-	w.commitLate(15*time.Second, addRule(1, state.Term{Life: 20 * time.Second}))
+	w.commitLate(15*time.Second, addRule(1, model.Term{Life: 20 * time.Second}))
 	w.run(10 * time.Second)
 	known.Issue(t, w.ruleEnd(1) == 0)
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -39,7 +41,7 @@ func TestABlockEndsOnTimeThoughEveryMachineRebooted(t *testing.T) {
 		w := newWorld(t, 0, 1, hosts)
 		setClocks(-700*day, w.hosts...) // It matters only how far each clock moves.
 		w.run(time.Second)
-		w.change(addBlock(1, state.Term{Life: day}), addBlock(2, state.Term{Life: 2*day + time.Minute}))
+		w.change(addBlock(1, model.Term{Life: day}), addBlock(2, model.Term{Life: 2*day + time.Minute}))
 		w.powerOff(2*day, w.machines()...)
 		if w.run(time.Second); w.block(1) != nil {
 			t.Error("the block that has ended is not lifted")
@@ -50,7 +52,7 @@ func TestABlockEndsOnTimeThoughEveryMachineRebooted(t *testing.T) {
 
 func TestOneHostThatHasRunOnOutweighsEveryWallClock(t *testing.T) {
 	w := newWorld(t, 0, 3, 7)
-	w.change(addBlock(1, state.Term{Life: time.Hour + time.Minute}))
+	w.change(addBlock(1, model.Term{Life: time.Hour + time.Minute}))
 	w.powerOff(time.Hour, w.machines()[:9]...)
 	setClocks(day, w.machines()...)
 	w.hosts[6].down = true
@@ -67,7 +69,7 @@ func TestALoneClockThatWentBackStopsTheClusterUntilItIsMended(t *testing.T) {
 	if w.run(2 * time.Minute); w.works(1) || w.TokenWithHash(secret(1)) == nil {
 		t.Fatal("the token works, or is gone")
 	}
-	if err := w.change(addRule(1, state.Term{}), addBlock(1, state.Term{})).Err; err != nil {
+	if err := w.change(addRule(1, model.Term{}), addBlock(1, model.Term{})).Err; err != nil {
 		t.Errorf("what has no end is refused: %v", err)
 	}
 	setClocks(0, w.voters...)
@@ -77,13 +79,13 @@ func TestALoneClockThatWentBackStopsTheClusterUntilItIsMended(t *testing.T) {
 func TestTheOperatorStartsOnlyAClockThatHasStopped(t *testing.T) {
 	w := newWorld(t, 0, 2, 0)
 	w.addToken(1, time.Minute)
-	if w.log(state.Command{StartClock: state.DateOf(w.now.Add(day))}).Err == nil {
+	if w.log(apply.Command{StartClock: model.DateOf(w.now.Add(day))}).Err == nil {
 		t.Error("a running clock is set")
 	}
 	w.powerOff(time.Second, w.voters...)
 	setClocks(-day, w.voters[0])
 	w.run(5 * time.Second)
-	w.must(state.Command{StartClock: state.DateOf(w.now.Add(-time.Hour))})
+	w.must(apply.Command{StartClock: model.DateOf(w.now.Add(-time.Hour))})
 	if got := w.leader.present(); got.Date().Time().Sub(w.now.Add(-time.Hour)).Abs() > time.Second {
 		t.Errorf("the date is %v", got.Date())
 	}
@@ -124,18 +126,18 @@ func TestNoClockChangesARest(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, pool := newWorld(t, 0, 2, 0), policy.PrefixFrom(netip.MustParsePrefix("203.0.113.7/32"))
-			w.must(state.Command{AddPool: &state.AddPool{Prefix: pool, Floating: true}})
+			w.must(apply.Command{AddPool: &apply.AddPool{Prefix: pool, Floating: true}})
 			for range 2 {
 				v := w.Ledger().Version()
-				w.must(state.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: v, Opened: v}}}})
+				w.must(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: v, Opened: v}}}})
 			}
 			if !w.take() {
 				t.Fatal("the first tenant gets no address")
 			}
 			var end time.Time
 			upset(w, func() {
-				w.change(state.Edit{Release: &pool.Addr})
-				w.tenant, end = w.must(state.Command{CreateTenant: &state.CreateTenant{Name: "other"}}).Tenant, w.now.Add(state.DefaultFloatingRest)
+				w.change(change.Edit{Release: &pool.Addr})
+				w.tenant, end = w.must(apply.Command{CreateTenant: &apply.CreateTenant{Name: "other"}}).Tenant, w.now.Add(model.DefaultFloatingRest)
 			})
 			w.run(time.Second)
 			w.now = end.Add(-2 * time.Second)
@@ -144,4 +146,4 @@ func TestNoClockChangesARest(t *testing.T) {
 	}
 }
 
-func (w *world) take() bool { return w.change(state.Edit{Take: &state.Take{}}).Err == nil }
+func (w *world) take() bool { return w.change(change.Edit{Take: &change.Take{}}).Err == nil }

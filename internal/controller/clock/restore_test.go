@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // backedUp has three voters, and a rule, a block and a token of each number. Those of an odd number end before the restore, and the others an hour after it.
@@ -13,10 +14,10 @@ func backedUp(t *testing.T, hosts int) *world {
 	w := newWorld(t, 0, 3, hosts)
 	for i, m := range w.voters {
 		at := fmt.Sprintf("198.18.1.%d:7443", i+1)
-		w.must(state.Command{PutController: &state.Controller{Node: m.name.Controller, Name: fmt.Sprint("ctl-", i), APIAddr: at, HostsAddr: at, PeerAddr: at}})
+		w.must(apply.Command{PutController: &model.Controller{Node: m.name.Controller, Name: fmt.Sprint("ctl-", i), APIAddr: at, HostsAddr: at, PeerAddr: at}})
 	}
 	early, late := 23*time.Hour, 25*time.Hour
-	for i, term := range []state.Term{{Life: early}, {Life: late}, w.until(early), w.until(late)} {
+	for i, term := range []model.Term{{Life: early}, {Life: late}, w.until(early), w.until(late)} {
 		w.change(addRule(i+1, term), addBlock(i+1, term))
 		w.addToken(i+1, []time.Duration{early, late}[i%2])
 	}
@@ -32,7 +33,7 @@ func (w *world) restore() {
 	for _, h := range w.hosts {
 		h.down = true
 	}
-	restore := &state.Command{At: w.leader.present().Time, Steady: state.SteadyReading{Clock: state.Offline}, Restore: &state.Restore{Epoch: 2}}
+	restore := &apply.Command{At: w.leader.present().Time, Steady: model.SteadyReading{Clock: model.Offline}, Restore: &apply.Restore{Epoch: 2}}
 	if err := w.Apply(restore).Err; err != nil {
 		w.t.Fatal(err)
 	}
@@ -81,7 +82,7 @@ func TestNoOneClockEndsOrRevivesAnythingAfterARestore(t *testing.T) {
 					known = known || hosts > 1 || hosts == 1 && (off == 0 || sameBoot || hostsRanOn)
 					w.expectTime("after the review", known)
 					if !known {
-						w.must(state.Command{StartClock: state.DateOf(w.now)})
+						w.must(apply.Command{StartClock: model.DateOf(w.now)})
 						w.expectTime("on the operator's word", true)
 					}
 

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -15,8 +16,8 @@ const enoughSurvivors = 3
 // Only then does it ask how far the wall clocks have moved.
 //
 // A restore leaves one voter, on a machine that the log may never have known. So after one, each of these needs a second clock that agrees.
-func (p *plan) resume() *state.SetClock {
-	var controllers, survivors []state.Time
+func (p *plan) resume() *apply.SetClock {
+	var controllers, survivors []model.Time
 	silent := len(p.Members) + p.hostsThatMayAsk()
 	for m := range p.heard {
 		r, heard := p.recent(m)
@@ -56,9 +57,9 @@ func (p *plan) resume() *state.SetClock {
 }
 
 // byFormerController is the time by the leader's own steady clock, if a controller of the backup had marked that.
-func (p *plan) byFormerController() (_ state.Time, ranOn bool) {
+func (p *plan) byFormerController() (_ model.Time, ranOn bool) {
 	for _, former := range p.clock.Former {
-		if t, marked := p.clock.Read(state.SteadyReading{Clock: p.Named(former), MS: p.own.MS}); marked {
+		if t, marked := p.clock.Read(model.SteadyReading{Clock: p.Named(former), MS: p.own.MS}); marked {
 			return t, true
 		}
 	}
@@ -66,14 +67,14 @@ func (p *plan) byFormerController() (_ state.Time, ranOn bool) {
 }
 
 // isSeconded reports whether one survivor's time agrees with another's, or with the wall clock of a voter or a witness.
-func (p *plan) isSeconded(t state.Time, survivors []state.Time) bool {
+func (p *plan) isSeconded(t model.Time, survivors []model.Time) bool {
 	walls, _ := p.wallVotes()
-	differs := func(other state.Time) bool { return !p.agree(min(t, other), max(t, other)) }
+	differs := func(other model.Time) bool { return !p.agree(min(t, other), max(t, other)) }
 	return len(slices.DeleteFunc(slices.Concat(survivors, walls), differs)) > 1
 }
 
 // agree allows for each clock to have run 1% off since the cluster's stopped.
-func (p *plan) agree(earlier, later state.Time) bool {
+func (p *plan) agree(earlier, later model.Time) bool {
 	gap := earlier.Sub(cmp.Or(p.clock.Reached, earlier))
 	return later.Sub(earlier) <= spread+max(gap, 0)/50
 }
@@ -87,25 +88,25 @@ func (p *plan) hostsThatMayAsk() (n int) {
 	return n
 }
 
-func median(times []state.Time) state.Time {
+func median(times []model.Time) model.Time {
 	slices.Sort(times)
 	return times[len(times)/2]
 }
 
-func (p *plan) goOnFrom(t state.Time, others []state.SteadyMark) *state.SetClock {
+func (p *plan) goOnFrom(t model.Time, others []model.SteadyMark) *apply.SetClock {
 	next := p.unchanged()
-	next.Steady = append(slices.Clone(others), state.SteadyMark{Clock: p.own.Clock, Zero: max(t, p.clock.Reached) - state.Time(p.own.MS)})
+	next.Steady = append(slices.Clone(others), model.SteadyMark{Clock: p.own.Clock, Zero: max(t, p.clock.Reached) - model.Time(p.own.MS)})
 	return next
 }
 
 // byWallClocks is the time that most of the voters and witnesses agree on.
 // A clock that gives less than the time which has surely passed has been set back, and agrees with none.
-func (p *plan) byWallClocks(passed state.Time) (_ state.Time, agreed bool) {
+func (p *plan) byWallClocks(passed model.Time) (_ model.Time, agreed bool) {
 	votes, electors := p.wallVotes()
 	if p.clock.Restored {
 		electors = max(electors, 2)
 	}
-	most := closestMajority(slices.DeleteFunc(votes, func(t state.Time) bool { return t.Add(spread) < passed }), electors)
+	most := closestMajority(slices.DeleteFunc(votes, func(t model.Time) bool { return t.Add(spread) < passed }), electors)
 	if most == nil {
 		return 0, false
 	}
@@ -114,7 +115,7 @@ func (p *plan) byWallClocks(passed state.Time) (_ state.Time, agreed bool) {
 
 // wallVotes has the time by each voter and marked witness that is heard, going by how far its own wall clock has moved.
 // A restore drops the marks, and the witnesses that are seated afterwards vote with none.
-func (p *plan) wallVotes() (votes []state.Time, electors int) {
+func (p *plan) wallVotes() (votes []model.Time, electors int) {
 	for _, m := range append(p.controllers(true), p.witnesses()...) {
 		ahead, marked := p.wallMark(m)
 		if !marked && m.Host != 0 && !p.clock.Restored {

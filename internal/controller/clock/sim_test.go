@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 const faults = 12
@@ -38,7 +39,7 @@ type history struct {
 	lives  []*life
 	events []event
 	// founded is the cluster's first time.
-	founded state.Time
+	founded model.Time
 	// running is since when a leader has known the time, and rightDate since when it has known the true date. Each is zero while it does not.
 	running, rightDate time.Time
 	// wasFast is when the date was last ahead of the true one.
@@ -71,7 +72,7 @@ func (l *life) String() string {
 
 // event is a command, by which the history and usage date what happened.
 type event struct {
-	at     state.Time
+	at     model.Time
 	truly  time.Time
 	struck int
 }
@@ -166,7 +167,7 @@ func (h *history) cutPower() {
 	if h.addLives(); !h.leader.present().Guessed {
 		h.t.Fatal("the clock goes on, though no two machines agree")
 	}
-	h.must(state.Command{StartClock: state.DateOf(h.now)})
+	h.must(apply.Command{StartClock: model.DateOf(h.now)})
 }
 
 func (h *history) addLives() {
@@ -175,11 +176,11 @@ func (h *history) addLives() {
 		length := h.between(2*time.Second, 4*time.Minute).Truncate(time.Millisecond)
 		l := &life{what: what, n: len(h.lives) + 1, began: h.now, end: h.now.Add(length), until: what != "token" && h.IntN(3) == 0, misdated: misdated}
 		l.ahead, l.struck = h.leader.present().Date().Time().Sub(h.now), h.struck
-		term := state.Term{Life: length}
+		term := model.Term{Life: length}
 		if l.until {
-			term = state.Term{Expires: state.DateOf(l.end)}
+			term = model.Term{Expires: model.DateOf(l.end)}
 		}
-		var result state.Result
+		var result model.Result
 		switch what {
 		case "rule":
 			result, l.lasts = h.change(addRule(l.n, term)), func() bool { return h.ruleEnd(l.n) != 0 }
@@ -198,7 +199,7 @@ func (h *history) addLives() {
 			result, l.lasts = h.change(addBlock(l.n, term)), func() bool { return h.block(l.n) != nil }
 		}
 		switch {
-		case guessed && (result.Err == nil || result.Err.Code != state.CodeNotReady && !l.until):
+		case guessed && (result.Err == nil || result.Err.Code != model.CodeNotReady && !l.until):
 			h.t.Fatalf("while the clock is stopped, a %s gets %v", what, result.Err)
 		case result.Err == nil:
 			h.lives = append(h.lives, l)
@@ -274,7 +275,7 @@ func (h *history) check() {
 // tookBack reports whether the setting under which a block was added is no longer in the calendar.
 func (h *history) tookBack(l *life) bool {
 	b := h.block(l.n)
-	return b == nil || !slices.ContainsFunc(h.Calendar(), func(s state.Setting) bool { return s.From >= b.TimedAt })
+	return b == nil || !slices.ContainsFunc(h.Calendar(), func(s model.Setting) bool { return s.From >= b.TimedAt })
 }
 
 // finish mends the clocks, lets all lives end, and compares every date and every period of a bill with the truth.
@@ -293,7 +294,7 @@ func (h *history) finish() {
 			}
 		}
 		// All times before the cluster's first give the same bill.
-		if off := max(cal.When(state.DateOf(e.truly)), h.founded).Sub(e.at); off.Abs() > doubt {
+		if off := max(cal.When(model.DateOf(e.truly)), h.founded).Sub(e.at); off.Abs() > doubt {
 			h.t.Errorf("a bill up to %v ends %v off, by %+v", e.truly, off, cal)
 		}
 	}

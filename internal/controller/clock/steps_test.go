@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
-var aMinute = state.Term{Life: time.Minute}
+var aMinute = model.Term{Life: time.Minute}
 
 func TestOneWrongClockOfTwoEndsAndProlongsNoRule(t *testing.T) {
 	for i, wrong := range []time.Duration{2 * day, 2 * day, -2 * day, -2 * day} {
@@ -32,7 +32,7 @@ func TestHostsGetOneTimeIfTwoClocksOfFourAreFast(t *testing.T) {
 	w.voters[2].restart()
 	w.run(time.Second)
 	for _, m := range w.upVoters() {
-		if now := m.present(); now.Guessed || now.Date() != state.DateOf(w.now) {
+		if now := m.present(); now.Guessed || now.Date() != model.DateOf(w.now) {
 			t.Errorf("at %v, %v gives %+v", w.now, m.name, now)
 		}
 	}
@@ -45,7 +45,7 @@ func TestNoStepChangesTheLifeOfABlockThatIsAddedAgain(t *testing.T) {
 		setClocks(step, w.voters...)
 		for range 3 {
 			w.run(10 * time.Second)
-			w.change(addBlock(1, state.Term{Life: 3 * time.Second}))
+			w.change(addBlock(1, model.Term{Life: 3 * time.Second}))
 		}
 		w.endsAfter(30*time.Second, func() bool { return w.block(1) != nil })
 	}
@@ -56,15 +56,15 @@ func TestAddingABlockAgainAfterTheDateLeaptPastItsEndDoesNotShortenIt(t *testing
 	w.change(addBlock(1, w.until(time.Minute)))
 	setClocks(2*time.Hour, w.voters...)
 	w.run(10 * time.Second)
-	w.change(addBlock(1, state.Term{Life: 3 * time.Second}))
+	w.change(addBlock(1, model.Term{Life: 3 * time.Second}))
 	w.endsAfter(50*time.Second, func() bool { return w.block(1) != nil })
 }
 
 func TestAnExtendedBlockEndsOnTimeUnderANewController(t *testing.T) {
 	w := newWorld(t, 0, 3, 0)
-	w.change(addBlock(1, state.Term{Life: 40 * time.Second}))
+	w.change(addBlock(1, model.Term{Life: 40 * time.Second}))
 	w.run(35 * time.Second)
-	w.change(addBlock(1, state.Term{Life: 30 * time.Second}))
+	w.change(addBlock(1, model.Term{Life: 30 * time.Second}))
 	w.run(7 * time.Second)
 	w.leader = w.voters[1]
 	w.leader.name.Controller = 9
@@ -85,7 +85,7 @@ func TestAnEndThatWasGivenAsADateKeepsThatDate(t *testing.T) {
 		if cal.Offset() != step.Round(time.Second) || cal.Until(w.ruleEnd(1)) != term.Expires || w.block(1).Until(cal) != term.Expires {
 			t.Errorf("after a step of %v they end at %v and %v, by %+v", step, cal.Until(w.ruleEnd(1)), w.block(1).Until(cal), cal)
 		}
-		if hosts := w.Ledger().Table(w.tenant).Deadline(w.Group(w.tenant, defaultGroup).ID, rule(1)); state.Time(hosts) != w.ruleEnd(1) {
+		if hosts := w.Ledger().Table(w.tenant).Deadline(w.Group(w.tenant, defaultGroup).ID, rule(1)); model.Time(hosts) != w.ruleEnd(1) {
 			t.Error("hosts are not told of the rule's new end")
 		}
 		if w.ruleEnd(2) != counted || w.block(2).Ends != counted {
@@ -138,7 +138,7 @@ func TestTheCalendarIsBoundedAndKeepsPeriodsInOrder(t *testing.T) {
 		t.Errorf("it has %d settings", len(cal))
 	}
 	for at := noon.Add(-4000 * day); at.Before(noon.Add(5000 * day)); at = at.Add(day) {
-		if cal.When(state.DateOf(at)) > cal.When(state.DateOf(at.Add(day))) {
+		if cal.When(model.DateOf(at)) > cal.When(model.DateOf(at.Add(day))) {
 			t.Fatalf("the day from %v ends before it begins", at)
 		}
 	}
@@ -147,7 +147,7 @@ func TestTheCalendarIsBoundedAndKeepsPeriodsInOrder(t *testing.T) {
 func TestAnIdleClusterWithRightClocksLogsOnlyItsTicks(t *testing.T) {
 	w := newWorld(t, 0, 3, 7, func(w *world) { w.trip = 50 * time.Millisecond })
 	was := w.Ledger().Version()
-	w.run(2*state.TickEvery + time.Second)
+	w.run(2*model.TickEvery + time.Second)
 	if logged := w.Ledger().Version() - was; logged != 2 {
 		t.Errorf("it has logged %d commands", logged)
 	}

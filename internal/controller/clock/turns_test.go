@@ -7,31 +7,33 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // crowd adds tenants whose rules all end after a minute.
 func (w *world) crowd(tenants, groups, rules int) {
-	var list []state.RuleSpec
+	var list []model.RuleSpec
 	for port := range uint16(rules) {
-		list = append(list, state.RuleSpec{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}, Term: state.Term{Life: time.Minute}})
+		list = append(list, model.RuleSpec{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}, Term: model.Term{Life: time.Minute}})
 	}
-	var edits []state.Edit
+	var edits []change.Edit
 	for g := range groups {
-		edits = append(edits, state.Edit{CreateGroup: &state.CreateGroup{Name: fmt.Sprint("g", g), Rules: list}})
+		edits = append(edits, change.Edit{CreateGroup: &change.CreateGroup{Name: fmt.Sprint("g", g), Rules: list}})
 	}
 	for i := range tenants {
-		tenant := w.must(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("crowd", i)}}).Tenant
-		w.must(state.Command{Change: &state.Change{Tenant: tenant, Edits: edits}})
+		tenant := w.must(apply.Command{CreateTenant: &apply.CreateTenant{Name: fmt.Sprint("crowd", i)}}).Tenant
+		w.must(apply.Command{Change: &change.Change{Tenant: tenant, Edits: edits}})
 	}
 }
 
 func TestOtherTenantsExpiriesKeepNoBlock(t *testing.T) {
 	w := newWorld(t, 0, 1, 0)
 	w.crowd(3, 500, 1)
-	w.change(addBlock(1, state.Term{Expires: state.DateOf(noon.Add(time.Hour))}))
+	w.change(addBlock(1, model.Term{Expires: model.DateOf(noon.Add(time.Hour))}))
 	w.now = noon.Add(time.Hour)
 	for range 3 {
 		w.endWhatIsDue()
@@ -49,7 +51,7 @@ func TestExpiriesAreBoundedAndTakeTurns(t *testing.T) {
 	turns := map[id.Tenant]int{}
 	for w.NextRuleDeadline() != 0 {
 		ended := 0
-		for _, r := range w.must(state.Command{Expire: w.turns.Next(w.View, w.leader.present().Time)}).Records {
+		for _, r := range w.must(apply.Command{Expire: w.turns.Next(w.View, w.leader.present().Time)}).Records {
 			turns[r.Tenant] += len(r.Groups)
 			ended += rules * len(r.Groups)
 		}

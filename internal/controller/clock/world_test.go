@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -28,10 +31,10 @@ type world struct {
 	now           time.Time
 	voters, hosts []*machine
 	leader        *machine
-	turns         state.ExpiryTurns
+	turns         apply.ExpiryTurns
 	// trip is the longest that the leader waits for an answer.
 	trip     time.Duration
-	operator state.TokenID
+	operator model.TokenID
 	tenant   id.Tenant
 	// each runs after every round.
 	each func()
@@ -39,16 +42,16 @@ type world struct {
 
 type machine struct {
 	w      *world
-	name   state.Machine
+	name   model.Machine
 	keeper *Keeper
 	down   bool
 	// Its steady clock has run at rate since booted, and its wall clock is off the true time.
-	boot   state.SteadyClock
+	boot   model.SteadyClock
 	booted time.Time
 	rate   float64
 	off    time.Duration
 	// A host was told a time when its steady clock read toldAt.
-	told   state.Time
+	told   model.Time
 	toldAt time.Time
 }
 
@@ -58,18 +61,18 @@ func (m *machine) steady() time.Time {
 
 func (m *machine) wall() time.Time { return m.w.now.Add(m.off) }
 
-func (m *machine) reading() state.SteadyReading {
-	return state.SteadyReading{Clock: m.named(m.name.Controller), MS: m.steady().UnixMilli()}
+func (m *machine) reading() model.SteadyReading {
+	return model.SteadyReading{Clock: m.named(m.name.Controller), MS: m.steady().UnixMilli()}
 }
 
-func (m *machine) named(controller uint64) state.SteadyClock {
-	return m.boot + state.SteadyClock(controller)
+func (m *machine) named(controller uint64) model.SteadyClock {
+	return m.boot + model.SteadyClock(controller)
 }
 
-func (m *machine) present() state.Present { return m.w.Clock().Present(m.reading(), m.wall) }
+func (m *machine) present() model.Present { return m.w.Clock().Present(m.reading(), m.wall) }
 
 func (m *machine) reboot() {
-	m.boot, m.booted, m.told = state.SteadyClock(m.w.Uint64()|2), m.w.now.Add(-20*time.Second), 0
+	m.boot, m.booted, m.told = model.SteadyClock(m.w.Uint64()|2), m.w.now.Add(-20*time.Second), 0
 	m.restart()
 }
 
@@ -79,7 +82,7 @@ func (m *machine) restart() { m.keeper, m.down = new(Keeper), false }
 func newWorld(t *testing.T, seed uint64, voters, hosts int, adjust ...func(*world)) *world {
 	w := &world{Live: state.New(), Rand: rand.New(rand.NewPCG(seed, 0)), t: t, now: noon, each: func() {}}
 	for i := range voters + hosts {
-		m := &machine{w: w, name: state.Machine{Controller: uint64(i + 1)}, rate: 1}
+		m := &machine{w: w, name: model.Machine{Controller: uint64(i + 1)}, rate: 1}
 		if m.reboot(); i < voters {
 			w.voters = append(w.voters, m)
 		} else {
@@ -90,11 +93,11 @@ func newWorld(t *testing.T, seed uint64, voters, hosts int, adjust ...func(*worl
 		a(w)
 	}
 	w.leader = w.voters[0]
-	w.operator = w.must(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	w.tenant = w.must(state.Command{CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant
+	w.operator = w.must(apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	w.tenant = w.must(apply.Command{CreateTenant: &apply.CreateTenant{Name: "acme"}}).Tenant
 	for i, m := range w.hosts {
 		name := fmt.Sprint("host-", i)
-		m.name = state.Machine{Host: w.must(state.Command{EnrolHost: &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}, Key: state.HashToken(name)}}).Host}
+		m.name = model.Machine{Host: w.must(apply.Command{EnrolHost: &apply.EnrolHost{Name: name, Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}, Key: model.HashToken(name)}}).Host}
 	}
 	w.joinHosts()
 	w.run(time.Second)
@@ -107,11 +110,11 @@ func (w *world) joinHosts() {
 	for i, m := range w.hosts {
 		at := policy.EndpointFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(i + 1)}), 4789))
 		join := &rollout.Join{Host: m.name.Host, After: w.Ledger().Host(m.name.Host).Latest, Token: 1, Tunnel: at, Witness: at, Lease: time.Second}
-		w.must(state.Command{Rollout: &rollout.Command{Join: join}})
+		w.must(apply.Command{Rollout: &rollout.Command{Join: join}})
 		m.down, seats = false, append(seats, rollout.Seat{Host: m.name.Host, Addr: at})
 	}
 	if seats = seats[:min(len(seats), 5)]; len(seats) > 0 {
-		w.must(state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: seats}}})
+		w.must(apply.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Seats: seats}}})
 	}
 	if got := len(w.Ledger().Panel().Seats); got != len(seats) {
 		w.t.Fatalf("there are %d witnesses", got)
@@ -123,14 +126,14 @@ func (w *world) machines() []*machine {
 }
 
 // stamped is a command as the leader would log it now.
-func (w *world) stamped(c state.Command) *state.Command {
+func (w *world) stamped(c apply.Command) *apply.Command {
 	c.At, c.Steady, c.Actor = w.leader.present().Time, w.leader.reading(), w.operator
 	return &c
 }
 
-func (w *world) log(c state.Command) state.Result { return w.Apply(w.stamped(c)) }
+func (w *world) log(c apply.Command) model.Result { return w.Apply(w.stamped(c)) }
 
-func (w *world) must(c state.Command) state.Result {
+func (w *world) must(c apply.Command) model.Result {
 	w.t.Helper()
 	result := w.log(c)
 	if result.Err != nil {
@@ -202,7 +205,7 @@ func (w *world) round() {
 	for _, m := range up {
 		asked := l.steady()
 		delay(m)
-		r := Readings{Steady: m.reading(), Wall: state.DateOf(m.wall())}
+		r := Readings{Steady: m.reading(), Wall: model.DateOf(m.wall())}
 		for _, h := range heard[m] {
 			r.Hosts = append(r.Hosts, h.ask(m))
 		}
@@ -210,7 +213,7 @@ func (w *world) round() {
 		l.keeper.Hear(m.name.Controller, r, asked, l.steady())
 	}
 	if set := l.keeper.Plan(w.View, cluster, l.steady()); set != nil {
-		w.must(state.Command{SetClock: set})
+		w.must(apply.Command{SetClock: set})
 	}
 	w.endWhatIsDue()
 }
@@ -221,16 +224,16 @@ func (w *world) endWhatIsDue() {
 		return
 	}
 	if due := w.turns.Next(w.View, now.Time); due != nil {
-		w.must(state.Command{Expire: due})
+		w.must(apply.Command{Expire: due})
 	}
 	if ended := w.ExpiredTokens(now.Time); ended != nil {
-		w.must(state.Command{Expired: ended})
+		w.must(apply.Command{Expired: ended})
 	}
 }
 
 // ask is a host's request for a lease, and the grant.
 func (m *machine) ask(of *machine) HostReading {
-	r := HostReading{Host: m.name.Host, Wall: state.DateOf(m.wall())}
+	r := HostReading{Host: m.name.Host, Wall: model.DateOf(m.wall())}
 	if m.told != 0 {
 		r.Time = m.told.Add(m.steady().Sub(m.toldAt))
 	}
@@ -262,46 +265,46 @@ func setClocks(off time.Duration, machines ...*machine) {
 }
 
 // change enforces it too, so that no tenant's window fills.
-func (w *world) change(edits ...state.Edit) state.Result {
-	result := w.log(state.Command{Change: &state.Change{Tenant: w.tenant, Edits: edits}})
+func (w *world) change(edits ...change.Edit) model.Result {
+	result := w.log(apply.Command{Change: &change.Change{Tenant: w.tenant, Edits: edits}})
 	for range 2 {
 		v := w.Ledger().Version()
-		w.must(state.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: w.tenant, Cleared: v, Opened: v}}}})
+		w.must(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: w.tenant, Cleared: v, Opened: v}}}})
 	}
 	return result
 }
 
-func addBlock(n int, term state.Term) state.Edit {
+func addBlock(n int, term model.Term) change.Edit {
 	flows := policy.Block{Direction: policy.Both, Proto: policy.AnyProto, Hi: 65535, CIDR: blocked(n).Network(32)}
-	return state.Edit{AddBlocks: &state.BlockList{Blocks: []state.BlockSpec{{Flows: flows, Term: term}}}}
+	return change.Edit{AddBlocks: &change.BlockList{Blocks: []model.BlockSpec{{Flows: flows, Term: term}}}}
 }
 
 func blocked(n int) policy.Addr { return 192<<24 | 2<<8 + policy.Addr(n) }
 
-func (w *world) block(n int) *state.Block {
+func (w *world) block(n int) *model.Block {
 	if found := w.BlocksHolding(w.tenant, blocked(n)); len(found) > 0 {
 		return found[0]
 	}
 	return nil
 }
 
-var defaultGroup = state.GroupRef{Name: "default"}
+var defaultGroup = model.GroupRef{Name: "default"}
 
 func rule(n int) policy.Rule {
 	return policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(n), Hi: uint16(n)}
 }
 
-func addRule(n int, term state.Term) state.Edit {
-	return state.Edit{AddRule: &state.AddRule{Group: defaultGroup, Rule: state.RuleSpec{Rule: rule(n), Term: term}}}
+func addRule(n int, term model.Term) change.Edit {
+	return change.Edit{AddRule: &change.AddRule{Group: defaultGroup, Rule: model.RuleSpec{Rule: rule(n), Term: term}}}
 }
 
 // ruleEnd is zero if the rule is gone.
-func (w *world) ruleEnd(n int) state.Time { return w.Group(w.tenant, defaultGroup).Expires(rule(n)) }
+func (w *world) ruleEnd(n int) model.Time { return w.Group(w.tenant, defaultGroup).Expires(rule(n)) }
 
-func secret(n int) [32]byte { return state.HashToken(fmt.Sprint("secret-", n)) }
+func secret(n int) [32]byte { return model.HashToken(fmt.Sprint("secret-", n)) }
 
-func (w *world) addToken(n int, life time.Duration) state.Result {
-	return w.log(state.Command{CreateToken: &state.CreateToken{Role: state.RoleOperator, Hash: secret(n), Life: life}})
+func (w *world) addToken(n int, life time.Duration) model.Result {
+	return w.log(apply.Command{CreateToken: &apply.CreateToken{Role: model.RoleOperator, Hash: secret(n), Life: life}})
 }
 
 // works reports whether any controller would take a token.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -24,14 +24,14 @@ func BenchmarkABusyDay(b *testing.B) {
 	s := must(Open(b.TempDir(), Retention{}, nil))
 	defer s.Close()
 	r, cpu := rand.New(rand.NewPCG(1, 1)), cpuTime()
-	at := func(i int) state.Time { return state.TimeOf(began) + state.Time(i*1000/perSecond) }
+	at := func(i int) model.Time { return model.TimeOf(began) + model.Time(i*1000/perSecond) }
 	for i := range changes {
 		v, t := id.Version(2*i+1), id.Tenant(1+i%2*(1+r.IntN(9000)))
-		rule := []state.NamedRule{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(i), Hi: uint16(i), Peer: 1 << 30}, PeerName: "front-ends"}}
-		s.Add(v+1, []state.Record{
+		rule := []model.NamedRule{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(i), Hi: uint16(i), Peer: 1 << 30}, PeerName: "front-ends"}}
+		s.Add(v+1, []model.Record{
 			{
-				Version: v, At: at(i), Tenant: t, Actor: state.TokenID(1<<40 + r.IntN(5)), ActorName: "deploy", ActorRole: state.RoleTenant, Waits: true,
-				Groups: []state.GroupChange{{ID: id.Group(1<<30 + r.IntN(1000)), Name: "databases", Added: rule}},
+				Version: v, At: at(i), Tenant: t, Actor: model.TokenID(1<<40 + r.IntN(5)), ActorName: "deploy", ActorRole: model.RoleTenant, Waits: true,
+				Groups: []model.GroupChange{{ID: id.Group(1<<30 + r.IntN(1000)), Name: "databases", Added: rule}},
 			},
 			{Version: v + 1, At: at(i) + 30, Tenant: t, Confirms: []id.Version{v}},
 		})
@@ -55,7 +55,7 @@ func BenchmarkABusyDay(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for q.Through = id.Forever; b.Loop(); {
 				v, n := must(s.View(b.Context(), 0)), 0
-				must(0, v.Scan(b.Context(), q, func(r *state.Record) bool {
+				must(0, v.Scan(b.Context(), q, func(r *model.Record) bool {
 					n++
 					return must(v.EnforcedAt(b.Context(), r)) != 0 && n < 1000
 				}))
@@ -67,7 +67,7 @@ func BenchmarkABusyDay(b *testing.B) {
 		v := must(s.View(b.Context(), 0))
 		defer v.Close()
 		for b.Loop() {
-			must(0, v.Scan(b.Context(), Query{Keys: []Key{group}, Through: id.Forever}, func(*state.Record) bool { return true }))
+			must(0, v.Scan(b.Context(), Query{Keys: []Key{group}, Through: id.Forever}, func(*model.Record) bool { return true }))
 		}
 	})
 }
@@ -80,8 +80,8 @@ func BenchmarkAFullFile(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 1))
 	for v := id.Version(1); len(s.sealedNow()) == 0; v++ {
 		record := recordAt(v)
-		record.Tenant, record.Groups = id.Tenant(1+r.IntN(2)*r.IntN(9000)), []state.GroupChange{{ID: id.Group(r.Uint32())}}
-		s.Add(v, []state.Record{record})
+		record.Tenant, record.Groups = id.Tenant(1+r.IntN(2)*r.IntN(9000)), []model.GroupChange{{ID: id.Group(r.Uint32())}}
+		s.Add(v, []model.Record{record})
 		if v%2000 == 0 {
 			s.Flush()
 		}
@@ -89,6 +89,6 @@ func BenchmarkAFullFile(b *testing.B) {
 	v := must(s.View(b.Context(), 0))
 	defer v.Close()
 	for b.Loop() {
-		must(0, v.Scan(b.Context(), Query{Keys: []Key{rulesOf(1, id.Group(r.Uint32()))}, Through: v.spans[0].Through}, func(*state.Record) bool { return true }))
+		must(0, v.Scan(b.Context(), Query{Keys: []Key{rulesOf(1, id.Group(r.Uint32()))}, Through: v.spans[0].Through}, func(*model.Record) bool { return true }))
 	}
 }

@@ -15,6 +15,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	stateapply "github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -61,7 +64,7 @@ func TestNoBitOfAnIndexGivesAWrongAnswer(t *testing.T) {
 		segment := s.sealed[0]
 		flip(segment.path(dir), at-first.Frames+segment.Frames)
 		wantWhole(t, s, 0, 500)
-		for token := range state.TokenID(5) {
+		for token := range model.TokenID(5) {
 			if found, _, err := scan(s, Query{Keys: []Key{Token(1 + token)}, Through: id.Forever}); err != nil || len(found) != 100 {
 				t.Fatalf("with byte %d damaged, a token has %d records: %v", at, len(found), err)
 			}
@@ -167,8 +170,8 @@ func TestNoFloodsEraseAQuietTenant(t *testing.T) {
 		s := open(t, dir, size)
 		apply(s, 0, 10)
 		for v := id.Version(11); v <= flooded; v++ {
-			flood := state.Record{Version: v, At: recordAt(v).At, Tenant: id.Tenant(9 + v%flooders), What: strings.Repeat("x", 500)}
-			s.Add(v, []state.Record{flood})
+			flood := model.Record{Version: v, At: recordAt(v).At, Tenant: id.Tenant(9 + v%flooders), What: strings.Repeat("x", 500)}
+			s.Add(v, []model.Record{flood})
 			if v%40 == 0 {
 				s.Flush()
 				s.Prune(began, 0)
@@ -211,9 +214,9 @@ func TestTheApplierNeverWaitsForTheDisk(t *testing.T) {
 	synced := make(chan error)
 	s.Loaded(100)
 	go func() { synced <- s.Sync() }()
-	big := []state.GroupChange{{Added: []state.NamedRule{{Description: strings.Repeat("x", maxQueued/100)}}}}
+	big := []model.GroupChange{{Added: []model.NamedRule{{Description: strings.Repeat("x", maxQueued/100)}}}}
 	for v := id.Version(101); v <= 201; v++ {
-		s.Add(v, []state.Record{{Version: v, Groups: big}})
+		s.Add(v, []model.Record{{Version: v, Groups: big}})
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
@@ -245,7 +248,7 @@ func TestWhatCannotBeWrittenIsKeptUntilItCan(t *testing.T) {
 
 func TestABacklogMakesSegmentsOfTheUsualSize(t *testing.T) {
 	s := open(t, t.TempDir(), 1<<20)
-	var backlog []state.Record
+	var backlog []model.Record
 	for v := range id.Version(8000) {
 		backlog = append(backlog, recordAt(v+1))
 	}
@@ -257,10 +260,10 @@ func TestABacklogMakesSegmentsOfTheUsualSize(t *testing.T) {
 	}
 }
 
-func dated(s *Store, seconds ...int) (at func(int) state.Time) {
-	at = func(second int) state.Time { return state.TimeOf(began.Add(time.Duration(second) * time.Second)) }
+func dated(s *Store, seconds ...int) (at func(int) model.Time) {
+	at = func(second int) model.Time { return model.TimeOf(began.Add(time.Duration(second) * time.Second)) }
 	for i, second := range seconds {
-		s.Add(id.Version(i+1), []state.Record{{Version: id.Version(i + 1), At: at(second), Tenant: 1}})
+		s.Add(id.Version(i+1), []model.Record{{Version: id.Version(i + 1), At: at(second), Tenant: 1}})
 	}
 	s.Flush()
 	return at
@@ -296,14 +299,14 @@ func TestAFastClockMovesNoLaterDate(t *testing.T) {
 func TestAGroupsPastReadsNoChangeOfItsMembers(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, 1<<20)
-	s.Add(1, []state.Record{{Version: 1, Tenant: 1, VMs: []state.VMChange{{ID: 1, Joined: []state.NamedGroup{{ID: 5, Name: "web"}}}}}})
-	s.Add(2, []state.Record{{Version: 2, Tenant: 1, Groups: []state.GroupChange{{ID: 5, Name: "www", Renamed: new("web")}}}})
+	s.Add(1, []model.Record{{Version: 1, Tenant: 1, VMs: []model.VMChange{{ID: 1, Joined: []model.NamedGroup{{ID: 5, Name: "web"}}}}}})
+	s.Add(2, []model.Record{{Version: 2, Tenant: 1, Groups: []model.GroupChange{{ID: 5, Name: "www", Renamed: new("web")}}}})
 	s.Flush()
 	flip(s.open.file.Name(), frameHead) // to read the first would fail
 	st := state.New()
-	st.Apply(&state.Command{})
-	st.Apply(&state.Command{})
-	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st.View) }}
+	st.Apply(&stateapply.Command{})
+	st.Apply(&stateapply.Command{})
+	past := Past{Store: s, Peek: func(read func(*store.View)) { read(st.View) }}
 	if name, _, _ := past.Group(t.Context(), 1, 5); name != "web" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)
 	}
@@ -317,7 +320,7 @@ func TestSalvageJoinsTheFilesToTheReplayedLog(t *testing.T) {
 	salvage := Salvage{Dir: dir}
 	salvage.Loaded(2222)
 	for v := id.Version(2223); v <= 3100; v++ {
-		salvage.Add(v, []state.Record{recordAt(v)})
+		salvage.Add(v, []model.Record{recordAt(v)})
 	}
 	var exported bytes.Buffer
 	must(0, salvage.Export(&exported, 1<<30))
@@ -334,7 +337,7 @@ func TestSalvageJoinsTheFilesToTheReplayedLog(t *testing.T) {
 func TestAnIndexFindsEveryKeyHoweverUnevenItsPostings(t *testing.T) {
 	s, r := open(t, t.TempDir(), 1<<30), rand.New(rand.NewPCG(1, 1))
 	for v := id.Version(1); v <= 5000; v++ {
-		s.Add(v, []state.Record{{Version: v, At: 1, Tenant: id.Tenant(1 + r.IntN(1<<r.IntN(12))), Actor: 1}})
+		s.Add(v, []model.Record{{Version: v, At: 1, Tenant: id.Tenant(1 + r.IntN(1<<r.IntN(12))), Actor: 1}})
 	}
 	s.Flush()
 	written := s.open

@@ -14,7 +14,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/parallel"
 )
 
@@ -35,11 +35,11 @@ var (
 	errDamaged = errors.New("a checksum does not match")
 )
 
-func isMark(r *state.Record) bool {
+func isMark(r *model.Record) bool {
 	return r.At == 0 && r.Tenant == 0 && r.What == "" && r.Confirms == nil && r.Completes == 0 && r.Machines == nil
 }
 
-func appendFrame(to *bytes.Buffer, r *state.Record) {
+func appendFrame(to *bytes.Buffer, r *model.Record) {
 	inFrame(to, func() {
 		if isLarge(r) {
 			to.WriteByte(splitFrame)
@@ -50,7 +50,7 @@ func appendFrame(to *bytes.Buffer, r *state.Record) {
 	})
 }
 
-func encode(to *bytes.Buffer, r *state.Record) {
+func encode(to *bytes.Buffer, r *model.Record) {
 	_ = encoding.MarshalToBuffer(r, to) // plain data always encodes
 }
 
@@ -64,7 +64,7 @@ func inFrame(to *bytes.Buffer, writeBody func()) {
 }
 
 // readFrame returns io.EOF only between frames.
-func readFrame(from io.Reader, buf *bytes.Buffer) (r *state.Record, size int64, _ error) {
+func readFrame(from io.Reader, buf *bytes.Buffer) (r *model.Record, size int64, _ error) {
 	var head [frameHead]byte
 	if _, err := io.ReadFull(from, head[:]); err != nil {
 		return nil, 0, err
@@ -82,7 +82,7 @@ func readFrame(from io.Reader, buf *bytes.Buffer) (r *state.Record, size int64, 
 }
 
 // decodeFrame returns nil for a damaged one.
-func decodeFrame(head, body []byte) (r *state.Record) {
+func decodeFrame(head, body []byte) (r *model.Record) {
 	if len(body) == 0 || crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(head[4:]) {
 		return nil
 	}
@@ -105,7 +105,7 @@ func decodeFrame(head, body []byte) (r *state.Record) {
 }
 
 // decodeFrames returns the records before the first damage, with the offset of each and of their end.
-func decodeFrames(data []byte) (records []*state.Record, offsets []int64) {
+func decodeFrames(data []byte) (records []*model.Record, offsets []int64) {
 	offsets = []int64{0}
 	for at := int64(0); at+frameHead < int64(len(data)); {
 		size := int64(binary.LittleEndian.Uint32(data[at:]))
@@ -115,7 +115,7 @@ func decodeFrames(data []byte) (records []*state.Record, offsets []int64) {
 		}
 		offsets = append(offsets, at)
 	}
-	records = make([]*state.Record, len(offsets)-1)
+	records = make([]*model.Record, len(offsets)-1)
 	parallel.For(len(records), func(i int) {
 		frame := data[offsets[i]:offsets[i+1]]
 		records[i] = decodeFrame(frame, frame[frameHead:])

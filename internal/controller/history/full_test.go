@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
@@ -33,7 +33,7 @@ func TestAFloodOnAFullDiskErasesNoQuietTenant(t *testing.T) {
 		s := open(t, filepath.Join(dir, "history"), 1<<18)
 		apply(s, 0, 10)
 		for v := id.Version(11); v <= 1000; v++ {
-			s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: 9, What: strings.Repeat("x", 500)}})
+			s.Add(v, []model.Record{{Version: v, At: recordAt(v).At, Tenant: 9, What: strings.Repeat("x", 500)}})
 			if v%40 == 0 {
 				s.Flush()
 			}
@@ -120,7 +120,7 @@ func fillDisk(t *testing.T, dir string) *os.File {
 func flooded(t *testing.T, dir string) *Store {
 	s := open(t, filepath.Join(dir, "history"), 1<<20)
 	for v := id.Version(1); v <= 2000; v++ {
-		s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: id.Tenant(min(1+v%4, 2)), What: strings.Repeat("x", 500)}})
+		s.Add(v, []model.Record{{Version: v, At: recordAt(v).At, Tenant: id.Tenant(min(1+v%4, 2)), What: strings.Repeat("x", 500)}})
 		if v%40 == 0 {
 			s.Flush()
 		}
@@ -210,7 +210,7 @@ func TestAStoreThatCannotWriteDoesNotSayThatItLacksNothing(t *testing.T) {
 	whole, s := open(t, t.TempDir(), 1<<20), open(t, filepath.Join(dir, "history"), 1<<20)
 	apply(whole, 0, 1000)
 	fillDisk(t, dir)
-	s.Add(1000, []state.Record{recordAt(1000)})
+	s.Add(1000, []model.Record{recordAt(1000)})
 	s.Flush()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

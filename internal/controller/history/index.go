@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -25,7 +25,7 @@ const (
 type block struct {
 	Offset           uint32
 	First            id.Version
-	Earliest, Latest state.Time
+	Earliest, Latest model.Time
 }
 
 var (

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -44,7 +44,7 @@ const (
 func Tenant(t id.Tenant) Key { return Key{kind: tenantKey, tenant: t} }
 
 // Token finds what a token did.
-func Token(t state.TokenID) Key { return Key{kind: tokenKey, number: uint64(t)} }
+func Token(t model.TokenID) Key { return Key{kind: tokenKey, number: uint64(t)} }
 
 // TokenName finds what all the tokens of a name did, whoever owns them, and revoked or not.
 func TokenName(name string) Key { return nameKey(tokenNameKey, id.Fleet, name) }
@@ -91,10 +91,10 @@ func (k Key) hash(buf *[]byte) uint32 {
 	return crc32.Checksum(*buf, castagnoli)
 }
 
-var noVM state.VMFacts
+var noVM model.VMFacts
 
 // eachKey may give a key more than once.
-func eachKey(r *state.Record, add func(Key)) {
+func eachKey(r *model.Record, add func(Key)) {
 	t := r.Tenant
 	for _, v := range r.Confirms {
 		add(confirmation(t, v))
@@ -141,7 +141,7 @@ func eachKey(r *state.Record, add func(Key)) {
 		changed(was.Name, now.Name, func(name string) { add(nameKey(vmNameKey, t, name)) })
 		changed(was.Addr, now.Addr, address)
 		changed(was.Floating, now.Floating, address)
-		for _, groups := range [...][]state.NamedGroup{v.Joined, v.Left} {
+		for _, groups := range [...][]model.NamedGroup{v.Joined, v.Left} {
 			for _, g := range groups {
 				add(Group(t, g.ID))
 			}
@@ -165,7 +165,7 @@ func changed[T comparable](was, now T, visit func(T)) {
 }
 
 // matches tells a record that has the keys from one that shares their hashes.
-func matches(r *state.Record, keys []Key) bool {
+func matches(r *model.Record, keys []Key) bool {
 	var found uint
 	eachKey(r, func(k Key) {
 		for i := range keys {

@@ -3,12 +3,12 @@ package history
 import (
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestAnEntryIsFoundByTheVMThatItConcerns(t *testing.T) {
-	entry := &state.Record{Tenant: 1, What: "take a snapshot", Concerns: []id.VM{2}}
+	entry := &model.Record{Tenant: 1, What: "take a snapshot", Concerns: []id.VM{2}}
 	if !matches(entry, []Key{VM(1, 2)}) || matches(entry, []Key{VM(1, 3)}) {
 		t.Error("it is not found by that VM alone")
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -13,7 +13,7 @@ import (
 type lack struct {
 	Tenant  id.Tenant
 	Through id.Version
-	Until   state.Time
+	Until   model.Time
 }
 
 // lackList holds a segment's lacks in the order of their tenants, and never changes.

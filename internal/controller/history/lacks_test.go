@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -14,7 +14,7 @@ func TestAFilesLacksAreKeptExactlyInAFewBytesEach(t *testing.T) {
 	var lacks []lack
 	for tenant := id.Fleet; tenant < 1<<id.TenantBits; tenant += id.Tenant(2 + r.IntN(1400)) {
 		end := 1 + r.IntN(200)
-		lacks = append(lacks, lack{tenant, id.Version(end) << 30, state.Time(end) << 34})
+		lacks = append(lacks, lack{tenant, id.Version(end) << 30, model.Time(end) << 34})
 	}
 	list := listLacks(lacks)
 	if !slices.Equal(list.all(), lacks) || list.ofAny() != (lack{Through: 200 << 30, Until: 200 << 34}) {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -71,10 +71,10 @@ func TestAFileOf031IsSearchedAsItIs(t *testing.T) {
 	}
 }
 
-func recordsOf(s *Store, q Query) (records []*state.Record) {
+func recordsOf(s *Store, q Query) (records []*model.Record) {
 	q.Through = id.Forever
 	v := must(s.View(context.Background(), 0))
 	defer v.Close()
-	must(0, v.Scan(context.Background(), q, func(r *state.Record) bool { records = append(records, r); return true }))
+	must(0, v.Scan(context.Background(), q, func(r *model.Record) bool { records = append(records, r); return true }))
 	return records
 }

@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // One change can rewrite every rule of a tenant, and a question about the past needs only a few groups of each change.
@@ -22,7 +22,7 @@ const (
 // partDetails is the most rules and VMs of a record that is not split, and of a part that has more than one group.
 const partDetails = 64
 
-func isLarge(r *state.Record) bool {
+func isLarge(r *model.Record) bool {
 	n := len(r.VMs) + len(r.Blocks)
 	for i := range r.Groups {
 		n += r.Groups[i].Len()
@@ -33,8 +33,8 @@ func isLarge(r *state.Record) bool {
 	return n > partDetails
 }
 
-func appendParts(to *bytes.Buffer, r *state.Record) {
-	add := func(part state.Record) {
+func appendParts(to *bytes.Buffer, r *model.Record) {
+	add := func(part model.Record) {
 		part.Version, part.At, part.Tenant = r.Version, r.At, r.Tenant
 		inFrame(to, func() {
 			to.WriteByte(partFrame)
@@ -49,28 +49,28 @@ func appendParts(to *bytes.Buffer, r *state.Record) {
 		for ; n < len(groups) && details+groups[n].Len() <= partDetails; n++ {
 			details += groups[n].Len()
 		}
-		add(state.Record{Groups: groups[:n]})
+		add(model.Record{Groups: groups[:n]})
 		groups = groups[n:]
 	}
 	for i := 0; i < len(r.VMs); i += partDetails {
-		add(state.Record{VMs: r.VMs[i:min(i+partDetails, len(r.VMs))]})
+		add(model.Record{VMs: r.VMs[i:min(i+partDetails, len(r.VMs))]})
 	}
 	for blocks := range slices.Chunk(r.Blocks, partDetails) {
-		add(state.Record{Blocks: blocks})
+		add(model.Record{Blocks: blocks})
 	}
 	for list := range slices.Chunk(r.Lists, 1) {
-		add(state.Record{Lists: list})
+		add(model.Record{Lists: list})
 	}
 }
 
 // partsIn yields the parts in a frame's body, with their offsets in it. It yields none unless that is split, and nil for one that is damaged.
-func partsIn(body []byte) iter.Seq2[int64, *state.Record] {
-	return func(yield func(int64, *state.Record) bool) {
+func partsIn(body []byte) iter.Seq2[int64, *model.Record] {
+	return func(yield func(int64, *model.Record) bool) {
 		if body[0] != splitFrame {
 			return
 		}
 		for at := int64(1); at < int64(len(body)); {
-			var part *state.Record
+			var part *model.Record
 			rest, size := body[at:], int64(len(body))
 			if len(rest) > frameHead && rest[frameHead] == partFrame {
 				size = frameHead + int64(binary.LittleEndian.Uint32(rest))
@@ -86,12 +86,12 @@ func partsIn(body []byte) iter.Seq2[int64, *state.Record] {
 	}
 }
 
-func isHeading(part *state.Record) bool {
+func isHeading(part *model.Record) bool {
 	return part.Groups == nil && part.VMs == nil && part.Blocks == nil && part.Lists == nil
 }
 
 // join returns two parts of one record as one. The first may be nil.
-func join(r, part *state.Record) *state.Record {
+func join(r, part *model.Record) *model.Record {
 	if r == nil {
 		return part
 	}

@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	stateapply "github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -15,18 +18,18 @@ import (
 const movedAddress policy.Addr = 1 << 30
 
 // largeRecord adds 100 rules to each of 10 groups, and creates 200 VMs. It takes an address, which the first and the last of those have.
-func largeRecord(v id.Version) state.Record {
+func largeRecord(v id.Version) model.Record {
 	r := recordAt(v)
 	r.Tenant, r.Taken = 1, []policy.Addr{movedAddress}
 	for g := range id.Group(10) {
-		c := state.GroupChange{ID: 1 + g, Name: fmt.Sprintf("g%d", g)}
+		c := model.GroupChange{ID: 1 + g, Name: fmt.Sprintf("g%d", g)}
 		for port := range uint16(100) {
-			c.Added = append(c.Added, state.NamedRule{Rule: policy.Rule{Lo: port, Hi: port}})
+			c.Added = append(c.Added, model.NamedRule{Rule: policy.Rule{Lo: port, Hi: port}})
 		}
 		r.Groups = append(r.Groups, c)
 	}
 	for i := range 200 {
-		r.VMs = append(r.VMs, state.VMChange{ID: id.VM(1 + i), After: &state.VMFacts{Name: fmt.Sprint("v", i), Addr: policy.Addr(1 + i)}})
+		r.VMs = append(r.VMs, model.VMChange{ID: id.VM(1 + i), After: &model.VMFacts{Name: fmt.Sprint("v", i), Addr: policy.Addr(1 + i)}})
 	}
 	r.VMs[0].After.Floating, r.VMs[199].After.Floating = movedAddress, movedAddress
 	return r
@@ -34,7 +37,7 @@ func largeRecord(v id.Version) state.Record {
 
 func withLargeRecords(t *testing.T, sealed bool) *Store {
 	s := open(t, t.TempDir(), 1<<30)
-	s.Add(2, []state.Record{largeRecord(1), largeRecord(2)})
+	s.Add(2, []model.Record{largeRecord(1), largeRecord(2)})
 	s.Flush()
 	if sealed {
 		must(0, s.sealOpen())
@@ -70,9 +73,9 @@ func TestAGroupsPastReadsNoOtherGroupOfALargeChange(t *testing.T) {
 	var scratch []byte
 	flip(s.open.file.Name(), int64(s.open.lookUp(rulesOf(1, 3).hash(&scratch))[1])+20) // to read that group's part would fail
 	st := state.New()
-	st.Apply(&state.Command{})
-	st.Apply(&state.Command{})
-	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st.View) }}
+	st.Apply(&stateapply.Command{})
+	st.Apply(&stateapply.Command{})
+	past := Past{Store: s, Peek: func(read func(*store.View)) { read(st.View) }}
 	if name, _, _ := past.Group(t.Context(), 1, 7); name != "g6" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)
 	}
@@ -84,9 +87,9 @@ func TestAGroupsPastReadsNoOtherGroupOfALargeChange(t *testing.T) {
 
 func TestADamagedKindOfFrameHidesNoRecord(t *testing.T) {
 	for _, abridged := range []bool{false, true} {
-		for kind, record := range map[byte]state.Record{splitFrame: recordAt(2), partFrame: largeRecord(2)} {
+		for kind, record := range map[byte]model.Record{splitFrame: recordAt(2), partFrame: largeRecord(2)} {
 			s := open(t, t.TempDir(), 1<<30)
-			s.Add(2, []state.Record{record})
+			s.Add(2, []model.Record{record})
 			s.Flush()
 			must(s.open.file.WriteAt([]byte{kind}, frameHead))
 			if found, _, err := scan(s, Query{Keys: []Key{Tenant(1)}, Through: id.Forever, Abridged: abridged}); !errors.Is(err, ErrChanged) {

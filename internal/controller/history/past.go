@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -16,7 +17,7 @@ import (
 // and if there is none it is still so. After an error, which Err keeps, it finds nothing.
 type Past struct {
 	Store   *Store
-	Peek    func(func(*state.State))
+	Peek    func(func(*store.View))
 	Version id.Version
 	// For, if set, is the tenant that asks.
 	For id.Tenant
@@ -31,15 +32,15 @@ func (e *MissingError) Error() string {
 }
 
 // since looks at the present, and then visits the records between the two, oldest first.
-func (p *Past) since(ctx context.Context, key Key, present func(*state.State), visit func(*state.Record) bool) {
+func (p *Past) since(ctx context.Context, key Key, present func(*store.View), visit func(*model.Record) bool) {
 	p.sinceResting(ctx, key, present, visit, func() Key { return key })
 }
 
 // sinceResting is since for an answer that is right if no record is missing of the key that restsOn then gives.
-func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.State), visit func(*state.Record) bool, restsOn func() Key) {
+func (p *Past) sinceResting(ctx context.Context, key Key, present func(*store.View), visit func(*model.Record) bool, restsOn func() Key) {
 	q := Query{Keys: []Key{key}, After: p.Version, Abridged: true}
 	var unrecorded bool // a restore bars its controller's addresses before any record says so
-	p.Peek(func(st *state.State) {
+	p.Peek(func(st *store.View) {
 		q.Through, unrecorded = st.Ledger().Version(), key == Machines && len(st.Controllers()) == 0
 		present(st)
 	})
@@ -63,11 +64,11 @@ func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.St
 }
 
 // resumedAcross returns a backup, if the gap is exactly what its restore skipped. That hides nothing from a moment up to the backup.
-func (v *View) resumedAcross(ctx context.Context, gap Gap) (backup *state.BackupPoint, err error) {
+func (v *View) resumedAcross(ctx context.Context, gap Gap) (backup *model.BackupPoint, err error) {
 	if gap.thinned || gap.Old {
 		return nil, nil
 	}
-	err = v.Scan(ctx, Query{Keys: []Key{Tenant(id.Fleet)}, After: gap.Through, Through: gap.Through + 1}, func(r *state.Record) bool {
+	err = v.Scan(ctx, Query{Keys: []Key{Tenant(id.Fleet)}, After: gap.Through, Through: gap.Through + 1}, func(r *model.Record) bool {
 		if r.Resumes != nil && r.Resumes.Version == gap.After {
 			backup = r.Resumes
 		}
@@ -85,7 +86,7 @@ func (e *UndatedError) Error() string {
 
 // VersionAt returns a version at which the records of each key were as at a time. The view must reach the present.
 // A record that is dated after now has a wrong date for certain, and so casts no doubt on others.
-func (v *View) VersionAt(ctx context.Context, at, now state.Time, keys ...Key) (version id.Version, _ error) {
+func (v *View) VersionAt(ctx context.Context, at, now model.Time, keys ...Key) (version id.Version, _ error) {
 	for _, key := range keys {
 		last, err := v.lastBy(ctx, key, at)
 		if err != nil {
@@ -95,7 +96,7 @@ func (v *View) VersionAt(ctx context.Context, at, now state.Time, keys ...Key) (
 	}
 	for _, key := range keys {
 		var undated error
-		err := v.Scan(ctx, Query{Keys: []Key{key}, Through: version, Since: at + 1, Until: now, Abridged: true}, func(r *state.Record) bool {
+		err := v.Scan(ctx, Query{Keys: []Key{key}, Through: version, Since: at + 1, Until: now, Abridged: true}, func(r *model.Record) bool {
 			undated = &UndatedError{r.Version, version}
 			return false
 		})
@@ -106,7 +107,7 @@ func (v *View) VersionAt(ctx context.Context, at, now state.Time, keys ...Key) (
 	return version, nil
 }
 
-func (v *View) lastBy(ctx context.Context, key Key, at state.Time) (id.Version, error) {
+func (v *View) lastBy(ctx context.Context, key Key, at model.Time) (id.Version, error) {
 	q := Query{Keys: []Key{key}, Through: v.reached, Until: at, NewestFirst: true, Abridged: true}
 	for _, gap := range slices.Backward(v.Gaps(Query{Keys: q.Keys, Through: v.reached})) {
 		if gap.Until != 0 && at >= gap.Until {
@@ -121,25 +122,25 @@ func (v *View) lastBy(ctx context.Context, key Key, at state.Time) (id.Version, 
 		}
 	}
 	version := q.After
-	err := v.Scan(ctx, q, func(r *state.Record) bool { version = r.Version; return false })
+	err := v.Scan(ctx, q, func(r *model.Record) bool { version = r.Version; return false })
 	return version, err
 }
 
 // VM returns one of the tenant's VMs, with only its id and its facts, or nil.
-func (p *Past) VM(ctx context.Context, t id.Tenant, ref state.VMRef) *state.VM {
+func (p *Past) VM(ctx context.Context, t id.Tenant, ref model.VMRef) *model.VM {
 	if ref.ID == 0 {
-		p.since(ctx, nameKey(vmNameKey, t, ref.Name), func(st *state.State) {
-			ref.ID = cmp.Or(st.VM(t, ref), &state.VM{}).ID
-		}, func(r *state.Record) bool {
-			ref.ID = vmThatWas(r, func(f *state.VMFacts) bool { return fold.Text(f.Name) == fold.Text(ref.Name) })
+		p.since(ctx, nameKey(vmNameKey, t, ref.Name), func(st *store.View) {
+			ref.ID = cmp.Or(st.VM(t, ref), &model.VM{}).ID
+		}, func(r *model.Record) bool {
+			ref.ID = vmThatWas(r, func(f *model.VMFacts) bool { return fold.Text(f.Name) == fold.Text(ref.Name) })
 			return false
 		})
 	}
 	if ref.ID == 0 {
 		return nil
 	}
-	var f *state.VMFacts
-	p.since(ctx, VM(t, ref.ID), func(st *state.State) { f = st.VM(t, ref).Facts() }, func(r *state.Record) bool {
+	var f *model.VMFacts
+	p.since(ctx, VM(t, ref.ID), func(st *store.View) { f = st.VM(t, ref).Facts() }, func(r *model.Record) bool {
 		c := changeOf(r, ref.ID)
 		if c != nil {
 			f = c.Before
@@ -149,23 +150,23 @@ func (p *Past) VM(ctx context.Context, t id.Tenant, ref state.VMRef) *state.VM {
 	if f == nil || p.Err != nil {
 		return nil
 	}
-	return &state.VM{ID: ref.ID, Tenant: t, Name: f.Name, Addr: f.Addr, Floating: f.Floating, Groups: f.Groups, Quarantines: f.Quarantines, Stopped: f.Stopped}
+	return &model.VM{ID: ref.ID, Tenant: t, Name: f.Name, Addr: f.Addr, Floating: f.Floating, Groups: f.Groups, Quarantines: f.Quarantines, Stopped: f.Stopped}
 }
 
 // changeOf gives nil for a record that only Concerns the VM.
-func changeOf(r *state.Record, v id.VM) *state.VMChange {
-	if i := slices.IndexFunc(r.VMs, func(c state.VMChange) bool { return c.ID == v }); i >= 0 {
+func changeOf(r *model.Record, v id.VM) *model.VMChange {
+	if i := slices.IndexFunc(r.VMs, func(c model.VMChange) bool { return c.ID == v }); i >= 0 {
 		return &r.VMs[i]
 	}
 	return nil
 }
 
 // FormerHolder returns the VM of a record that had an address before it, or zero.
-func FormerHolder(r *state.Record, a policy.Addr) id.VM {
-	return vmThatWas(r, func(f *state.VMFacts) bool { return f.Addr == a || f.Floating == a })
+func FormerHolder(r *model.Record, a policy.Addr) id.VM {
+	return vmThatWas(r, func(f *model.VMFacts) bool { return f.Addr == a || f.Floating == a })
 }
 
-func vmThatWas(r *state.Record, so func(*state.VMFacts) bool) id.VM {
+func vmThatWas(r *model.Record, so func(*model.VMFacts) bool) id.VM {
 	for _, c := range r.VMs {
 		if c.Before != nil && so(c.Before) {
 			return c.ID
@@ -175,18 +176,18 @@ func vmThatWas(r *state.Record, so func(*state.VMFacts) bool) id.VM {
 }
 
 // Holder returns the tenant that had an address, or id.Fleet, and its VM that had it, if any.
-func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM) {
+func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *model.VM) {
 	var tenant id.Tenant
 	var holder id.VM
-	p.sinceResting(ctx, Address(a), func(st *state.State) {
+	p.sinceResting(ctx, Address(a), func(st *store.View) {
 		if v := st.Holder(a); v != nil {
 			tenant, holder = v.Tenant, v.ID
 		} else if f := st.FindFloating(a); f != nil {
 			tenant = f.Tenant
 		}
-	}, func(r *state.Record) bool {
+	}, func(r *model.Record) bool {
 		tenant, holder = r.Tenant, FormerHolder(r, a)
-		made := slices.ContainsFunc(r.VMs, func(c state.VMChange) bool { return c.Before == nil && c.After.Addr == a })
+		made := slices.ContainsFunc(r.VMs, func(c model.VMChange) bool { return c.Before == nil && c.After.Addr == a })
 		if holder == 0 && (made || slices.Contains(r.Taken, a)) {
 			tenant = id.Fleet
 		}
@@ -201,15 +202,15 @@ func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM)
 	if holder == 0 || p.For != id.Fleet && tenant != p.For {
 		return tenant, nil
 	}
-	return tenant, p.VM(ctx, tenant, state.VMRef{ID: holder})
+	return tenant, p.VM(ctx, tenant, model.VMRef{ID: holder})
 }
 
 // Quarantines returns those of a whole tenant.
-func (p *Past) Quarantines(ctx context.Context, t id.Tenant) (cut []state.Quarantine) {
-	p.since(ctx, Quarantines(t), func(st *state.State) {
+func (p *Past) Quarantines(ctx context.Context, t id.Tenant) (cut []model.Quarantine) {
+	p.since(ctx, Quarantines(t), func(st *store.View) {
 		now, _ := st.Tenant(t)
 		cut = now.Quarantines
-	}, func(r *state.Record) bool {
+	}, func(r *model.Record) bool {
 		cut = r.Cut[0]
 		return false
 	})
@@ -219,12 +220,12 @@ func (p *Past) Quarantines(ctx context.Context, t id.Tenant) (cut []state.Quaran
 // Machines returns what state.Machines gave. If that is not known, it returns the earliest list that is.
 func (p *Past) Machines(ctx context.Context) (machines []policy.Endpoint, known bool) {
 	count := map[policy.Endpoint]int{}
-	p.since(ctx, Machines, func(st *state.State) {
+	p.since(ctx, Machines, func(st *store.View) {
 		known = true
 		for m := range st.Machines {
 			count[m]++
 		}
-	}, func(r *state.Record) bool {
+	}, func(r *model.Record) bool {
 		known = known && !r.Machines.First
 		for _, m := range r.Machines.Came {
 			count[m]--
@@ -243,26 +244,26 @@ func (p *Past) Machines(ctx context.Context) (machines []policy.Endpoint, known 
 }
 
 // Group returns the name, the rules in no order, and their ends, of a group that existed. Their peers may have later names.
-func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string, rules []state.NamedRule, ends []state.RuleEnd) {
-	var present *state.Group
-	endsThen := map[policy.Rule]state.Time{}
-	var later []state.NamedRule // the whole list, at some later version
+func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string, rules []model.NamedRule, ends []model.RuleEnd) {
+	var present *model.Group
+	endsThen := map[policy.Rule]model.Time{}
+	var later []model.NamedRule // the whole list, at some later version
 	seen, named := map[policy.Rule]bool{}, false
-	had := func(some []state.NamedRule) {
+	had := func(some []model.NamedRule) {
 		for _, r := range some {
 			if !seen[r.Rule] {
 				seen[r.Rule], rules = true, append(rules, r)
 			}
 		}
 	}
-	p.since(ctx, rulesOf(t, g), func(st *state.State) {
-		now := cmp.Or(st.Group(t, state.GroupRef{ID: g}), &state.Group{})
+	p.since(ctx, rulesOf(t, g), func(st *store.View) {
+		now := cmp.Or(st.Group(t, model.GroupRef{ID: g}), &model.Group{})
 		name, present = now.Name, now
 		for _, r := range now.Rules {
-			later = append(later, state.NamedRule{Rule: r, PeerName: st.PeerName(t, r.Peer)})
+			later = append(later, model.NamedRule{Rule: r, PeerName: st.PeerName(t, r.Peer)})
 		}
-	}, func(r *state.Record) bool {
-		c := &r.Groups[slices.IndexFunc(r.Groups, func(c state.GroupChange) bool { return c.ID == g })]
+	}, func(r *model.Record) bool {
+		c := &r.Groups[slices.IndexFunc(r.Groups, func(c model.GroupChange) bool { return c.ID == g })]
 		if !named {
 			name, named = c.OldName(), true
 		}
@@ -285,17 +286,17 @@ func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string,
 	had(later)
 	for _, r := range rules {
 		end, changed := endsThen[r.Rule]
-		if !changed && !slices.ContainsFunc(removed, func(gone state.NamedRule) bool { return gone.Rule == r.Rule }) {
+		if !changed && !slices.ContainsFunc(removed, func(gone model.NamedRule) bool { return gone.Rule == r.Rule }) {
 			end = present.Expires(r.Rule)
 		}
-		ends = append(ends, state.RuleEnd{Rule: r.Rule, Expires: end})
+		ends = append(ends, model.RuleEnd{Rule: r.Rule, Expires: end})
 	}
 	return name, rules, ends
 }
 
 // Last returns the newest record with all the keys, abridged, or nil.
-func (v *View) Last(ctx context.Context, keys ...Key) (last *state.Record, err error) {
-	err = v.Scan(ctx, Query{Keys: keys, Through: v.reached, NewestFirst: true, Abridged: true}, func(r *state.Record) bool { last = r; return false })
+func (v *View) Last(ctx context.Context, keys ...Key) (last *model.Record, err error) {
+	err = v.Scan(ctx, Query{Keys: keys, Through: v.reached, NewestFirst: true, Abridged: true}, func(r *model.Record) bool { last = r; return false })
 	return last, err
 }
 
@@ -305,7 +306,7 @@ const maxNamed, maxRenames = 10, 1000
 // GroupsNamed returns the groups that last gave up a name, newest first.
 func (v *View) GroupsNamed(ctx context.Context, t id.Tenant, name string) ([]id.Group, error) {
 	name = fold.Text(name)
-	return named(ctx, v, nameKey(groupNameKey, t, name), func(r *state.Record) id.Group {
+	return named(ctx, v, nameKey(groupNameKey, t, name), func(r *model.Record) id.Group {
 		for _, c := range r.Groups {
 			if fold.Text(c.OldName()) == name {
 				return c.ID
@@ -318,14 +319,14 @@ func (v *View) GroupsNamed(ctx context.Context, t id.Tenant, name string) ([]id.
 // VMsNamed is GroupsNamed for VMs.
 func (v *View) VMsNamed(ctx context.Context, t id.Tenant, name string) ([]id.VM, error) {
 	name = fold.Text(name)
-	return named(ctx, v, nameKey(vmNameKey, t, name), func(r *state.Record) id.VM {
-		return vmThatWas(r, func(f *state.VMFacts) bool { return fold.Text(f.Name) == name })
+	return named(ctx, v, nameKey(vmNameKey, t, name), func(r *model.Record) id.VM {
+		return vmThatWas(r, func(f *model.VMFacts) bool { return fold.Text(f.Name) == name })
 	})
 }
 
-func named[ID id.Group | id.VM](ctx context.Context, v *View, key Key, hadIt func(*state.Record) ID) (found []ID, _ error) {
+func named[ID id.Group | id.VM](ctx context.Context, v *View, key Key, hadIt func(*model.Record) ID) (found []ID, _ error) {
 	read := 0
-	err := v.Scan(ctx, Query{Keys: []Key{key}, Through: v.reached, NewestFirst: true, Abridged: true}, func(r *state.Record) bool {
+	err := v.Scan(ctx, Query{Keys: []Key{key}, Through: v.reached, NewestFirst: true, Abridged: true}, func(r *model.Record) bool {
 		if one := hadIt(r); one != 0 && !slices.Contains(found, one) {
 			found = append(found, one)
 		}

@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -15,16 +16,16 @@ func blocksOn(t id.Tenant, shelf policy.Prefix) Key {
 }
 
 // Blocks returns a tenant's blocks whose networks held an address, in no order.
-func (p *Past) Blocks(ctx context.Context, t id.Tenant, a policy.Addr) (blocks []*state.Block) {
+func (p *Past) Blocks(ctx context.Context, t id.Tenant, a policy.Addr) (blocks []*model.Block) {
 	for _, bits := range policy.ShelfBits {
-		var present []*state.Block
-		shelf, seen := a.Network(bits), map[state.BlockKey]bool{}
-		was := func(key state.BlockKey, b *state.Block) {
+		var present []*model.Block
+		shelf, seen := a.Network(bits), map[model.BlockKey]bool{}
+		was := func(key model.BlockKey, b *model.Block) {
 			if key.Flows.CIDR.Shelf() == shelf && key.Flows.CIDR.Contains(a) && !seen[key] {
 				seen[key], blocks = true, append(blocks, b)
 			}
 		}
-		p.since(ctx, blocksOn(t, shelf), func(st *state.State) { present = st.BlocksHolding(t, a) }, func(r *state.Record) bool {
+		p.since(ctx, blocksOn(t, shelf), func(st *store.View) { present = st.BlocksHolding(t, a) }, func(r *model.Record) bool {
 			for _, c := range r.Blocks {
 				was(c.Key(), c.Before)
 			}
@@ -34,5 +35,5 @@ func (p *Past) Blocks(ctx context.Context, t id.Tenant, a policy.Addr) (blocks [
 			was(b.BlockKey, b)
 		}
 	}
-	return slices.DeleteFunc(blocks, func(b *state.Block) bool { return b == nil })
+	return slices.DeleteFunc(blocks, func(b *model.Block) bool { return b == nil })
 }

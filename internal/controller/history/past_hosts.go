@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -16,11 +17,11 @@ func (p *Past) NAT(ctx context.Context, t id.Tenant, v id.VM) (addr policy.Addr)
 		return 0
 	}
 	gained := map[policy.Addr]bool{} // by some machine: releases before 0.5.0 did not record which
-	p.since(ctx, Machines, func(st *state.State) {
+	p.since(ctx, Machines, func(st *store.View) {
 		if h, exists := st.HostNamed(name); exists {
 			addr = st.Ledger().Host(h.ID).NAT
 		}
-	}, func(r *state.Record) bool {
+	}, func(r *model.Record) bool {
 		if r.Machines.Host == name {
 			addr = r.Machines.FormerNAT
 			return false
@@ -38,17 +39,17 @@ func (p *Past) NAT(ctx context.Context, t id.Tenant, v id.VM) (addr policy.Addr)
 
 // hostName is empty if the VM then moved or ended under a release before 0.4.0, which did not record its host.
 func (p *Past) hostName(ctx context.Context, t id.Tenant, v id.VM) (name string) {
-	p.since(ctx, VM(t, v), func(st *state.State) {
-		if now := st.VM(t, state.VMRef{ID: v}); now != nil {
+	p.since(ctx, VM(t, v), func(st *store.View) {
+		if now := st.VM(t, model.VMRef{ID: v}); now != nil {
 			h, _ := st.Host(now.Host)
 			name = h.Name
 		}
-	}, func(r *state.Record) bool {
+	}, func(r *model.Record) bool {
 		c := changeOf(r, v)
 		if c == nil {
 			return true
 		}
-		switch i := slices.IndexFunc(c.Values, func(value state.Value) bool { return value.Name == state.ValueHost }); {
+		switch i := slices.IndexFunc(c.Values, func(value model.Value) bool { return value.Name == model.ValueHost }); {
 		case i >= 0:
 			name = c.Values[i].From
 		case c.After == nil || slices.Contains(c.Did, "move"):

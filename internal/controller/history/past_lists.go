@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -28,7 +29,7 @@ func (p *Past) Entries(ctx context.Context, t id.Tenant, list id.Group, addrs []
 			}
 		}
 	}
-	p.since(ctx, entriesOf(t, list), func(st *state.State) { present = st.FindList(list).EntriesOrNone() }, func(r *state.Record) bool {
+	p.since(ctx, entriesOf(t, list), func(st *store.View) { present = st.FindList(list).EntriesOrNone() }, func(r *model.Record) bool {
 		for _, c := range r.Lists {
 			if c.ID == list {
 				note(c.Removed, true)

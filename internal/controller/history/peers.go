@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -88,7 +88,7 @@ func (s *Store) unsought() bool {
 func (s *Store) Handler(secret string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var after, through id.Version
-		var since state.Time
+		var since model.Time
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+secret)) != 1 {
 			http.Error(w, "this is for the controllers alone", http.StatusUnauthorized)
 		} else if r.URL.RawQuery == standingQuery {
@@ -135,10 +135,10 @@ func (p Peer) Standing(ctx context.Context) (Standing, error) {
 }
 
 // Fetch asks another replica to Export one segment.
-type Fetch func(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error)
+type Fetch func(ctx context.Context, after, through id.Version, since model.Time) (io.ReadCloser, error)
 
 // Fetch is the peer's.
-func (p Peer) Fetch(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error) {
+func (p Peer) Fetch(ctx context.Context, after, through id.Version, since model.Time) (io.ReadCloser, error) {
 	return p.get(ctx, fmt.Sprintf(rangeQuery, after, through, since))
 }
 
@@ -148,7 +148,7 @@ var errNoRoom = errors.New("the history is full")
 // Fill copies from another replica what it has of the gaps, newest first, as far back as the retention's period,
 // and then of what was thinned, as far as there is room. One call runs at a time.
 func (s *Store) Fill(ctx context.Context, fetch Fetch, now time.Time) error {
-	since := state.TimeOf(now.Add(-s.keep.Period))
+	since := model.TimeOf(now.Add(-s.keep.Period))
 	if err := s.fillGaps(ctx, fetch, since); err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (s *Store) Fill(ctx context.Context, fetch Fetch, now time.Time) error {
 	})
 }
 
-func (s *Store) fillGaps(ctx context.Context, fetch Fetch, since state.Time) error {
+func (s *Store) fillGaps(ctx context.Context, fetch Fetch, since model.Time) error {
 	for below := id.Forever; ; {
 		gaps := slices.DeleteFunc(s.wanted(), func(g Gap) bool { return g.Through > below })
 		if len(gaps) == 0 {
@@ -195,7 +195,7 @@ func (s *Store) Lacks(ctx context.Context, fetch Fetch, now time.Time) (lacks bo
 		return false, ErrUnwritten
 	}
 	v.Close()
-	since := state.TimeOf(now.Add(-s.keep.Period))
+	since := model.TimeOf(now.Add(-s.keep.Period))
 	for _, gap := range s.wanted() {
 		body, err := fetch(ctx, gap.After, gap.Through, since)
 		if err != nil {

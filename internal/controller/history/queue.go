@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
@@ -26,7 +26,7 @@ const (
 // run is all records of a range of versions.
 type run struct {
 	after, through id.Version
-	records        []*state.Record
+	records        []*model.Record
 }
 
 // queue stands between the log's applier and the disk. Its lock is never held over I/O.
@@ -44,12 +44,12 @@ type queue struct {
 }
 
 // weigh estimates what so many commands keep in memory, here and in the log, until their records are written.
-func weigh(commands id.Version, records []*state.Record) int {
+func weigh(commands id.Version, records []*model.Record) int {
 	bytes := 128*int(min(commands, maxQueued)) + 512*len(records)
 	for i := range records {
 		bytes += 192*len(records[i].VMs) + 64*records[i].Details()
 		for _, g := range records[i].Groups {
-			for _, rules := range [...][]state.NamedRule{g.Added, g.Removed, g.Described} {
+			for _, rules := range [...][]model.NamedRule{g.Added, g.Removed, g.Described} {
 				for j := range rules {
 					bytes += len(rules[j].Description)
 				}
@@ -78,7 +78,7 @@ func (q *queue) stalled() bool {
 }
 
 // Add takes the records of all commands since the last call, up to a version. They must not change afterwards. It never waits for the disk.
-func (s *Store) Add(through id.Version, lists ...[]state.Record) {
+func (s *Store) Add(through id.Version, lists ...[]model.Record) {
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -104,7 +104,7 @@ func (s *Store) Add(through id.Version, lists ...[]state.Record) {
 }
 
 // appendEach refers to the records where they are, since they are large and the applier would have to copy them.
-func appendEach(to []*state.Record, records []state.Record) []*state.Record {
+func appendEach(to []*model.Record, records []model.Record) []*model.Record {
 	for i := range records {
 		to = append(to, &records[i])
 	}
@@ -209,8 +209,8 @@ func (s *Store) writeRuns() error {
 }
 
 // nextOf returns as much of a run as is to be written at once, so that a backlog makes segments of the usual size.
-func (s *Store) nextOf(r *run) ([]*state.Record, id.Version) {
-	fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r *state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
+func (s *Store) nextOf(r *run) ([]*model.Record, id.Version) {
+	fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r *model.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
 	records, bytes := r.records[fresh:], 0
 	for i := 1; i < len(records); i++ {
 		bytes += weigh(0, records[i-1:i])
@@ -221,7 +221,7 @@ func (s *Store) nextOf(r *run) ([]*state.Record, id.Version) {
 	return records, r.through
 }
 
-func (s *Store) write(records []*state.Record, through id.Version) error {
+func (s *Store) write(records []*model.Record, through id.Version) error {
 	if s.open == nil {
 		file, err := s.create(fmt.Sprintf(openName, s.reached))
 		if err != nil {

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -25,7 +25,7 @@ type batch struct {
 	frames bytes.Buffer
 }
 
-func (b *batch) add(through id.Version, records []state.Record) {
+func (b *batch) add(through id.Version, records []model.Record) {
 	for i := range records {
 		appendFrame(&b.frames, &records[i])
 		b.Earliest, b.Latest = min(cmp.Or(b.Earliest, records[i].At), records[i].At), max(b.Latest, records[i].At)
@@ -37,10 +37,10 @@ func (b *batch) add(through id.Version, records []state.Record) {
 func (s *Salvage) Loaded(version id.Version) { s.replayed.After, s.replayed.Through = version, version }
 
 // Add is that of a Store.
-func (s *Salvage) Add(through id.Version, records []state.Record) { s.replayed.add(through, records) }
+func (s *Salvage) Add(through id.Version, records []model.Record) { s.replayed.add(through, records) }
 
 // Dated returns a time that is no later than the snapshot, or zero.
-func (s *Salvage) Dated() (at state.Time) {
+func (s *Salvage) Dated() (at model.Time) {
 	eachFile(s.Dir, s.replayed.After, func(segment *span, file *os.File) bool {
 		data, _ := io.ReadAll(segment.frames(file)) // any part will do
 		records, _ := decodeFrames(data)

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -25,14 +25,14 @@ type Query struct {
 	// Through is a version that this replica has applied.
 	After, Through id.Version
 	// Since and Until are included. Zero is no bound.
-	Since, Until state.Time
+	Since, Until model.Time
 	NewestFirst  bool
 	// Abridged accepts, of a large record, just the groups and VMs near those that have the keys. All else is then there
 	// only if it has the keys itself, as it does a tenant's and a token's. So a record costs the same however large it is.
 	Abridged bool
 }
 
-func (q *Query) overlaps(after, through id.Version, earliest, latest state.Time) bool {
+func (q *Query) overlaps(after, through id.Version, earliest, latest model.Time) bool {
 	return after < q.Through && through > q.After && (latest == 0 || latest >= q.Since) && (q.Until == 0 || earliest <= q.Until)
 }
 
@@ -128,7 +128,7 @@ func (v *View) Gaps(q Query) []Gap {
 }
 
 // Scan visits the query's records in order, until visit returns false.
-func (v *View) Scan(ctx context.Context, q Query, visit func(*state.Record) bool) error {
+func (v *View) Scan(ctx context.Context, q Query, visit func(*model.Record) bool) error {
 	each := slices.All(v.spans)
 	if q.NewestFirst {
 		each = slices.Backward(v.spans)
@@ -222,7 +222,7 @@ func (v *View) indexOf(i int, keys []Key) (_ finder, err error) {
 	return v.last.index, err
 }
 
-func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*state.Record) bool) (more bool, _ error) {
+func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*model.Record) bool) (more bool, _ error) {
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
@@ -241,11 +241,11 @@ func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*sta
 	return more, err
 }
 
-func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets []uint32, q *Query, visit func(*state.Record) bool) (more bool, _ error) {
+func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets []uint32, q *Query, visit func(*model.Record) bool) (more bool, _ error) {
 	if q.NewestFirst {
 		slices.Reverse(offsets)
 	}
-	var abridged *state.Record // the parts that have been found of one record
+	var abridged *model.Record // the parts that have been found of one record
 	for _, offset := range offsets {
 		if err := ctx.Err(); err != nil {
 			return false, err
@@ -273,7 +273,7 @@ func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets
 }
 
 // readFor reads the record or the part at an offset. It returns nil for one outside the query's range, or of the kind that the query does not want.
-func (v *View) readFor(ctx context.Context, q *Query, frames *io.SectionReader, offset int64) (r *state.Record, isPart bool, err error) {
+func (v *View) readFor(ctx context.Context, q *Query, frames *io.SectionReader, offset int64) (r *model.Record, isPart bool, err error) {
 	seek := func() { v.in.Reset(io.NewSectionReader(frames, offset, frames.Size()-offset)) }
 	seek()
 	start, err := v.in.Peek(frameHead + 1)
@@ -303,7 +303,7 @@ func WithPayer(ctx context.Context, pay func(bytes int) error) context.Context {
 	return context.WithValue(ctx, payerKey{}, pay)
 }
 
-func (v *View) readPaid(ctx context.Context) (*state.Record, error) {
+func (v *View) readPaid(ctx context.Context) (*model.Record, error) {
 	const growth = 8 // from a frame to its record, with the garbage
 	if pay, ok := ctx.Value(payerKey{}).(func(int) error); ok {
 		head, err := v.in.Peek(frameHead)

@@ -10,7 +10,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
@@ -74,7 +74,7 @@ func readWriter(file *os.File, after id.Version) (*writer, error) {
 }
 
 // append adds the records up to a version, all or none.
-func (w *writer) append(records []*state.Record, through id.Version) error {
+func (w *writer) append(records []*model.Record, through id.Version) error {
 	if w.spared > 0 {
 		return errors.New("the file has a damaged end, which must not be overwritten")
 	}
@@ -84,7 +84,7 @@ func (w *writer) append(records []*state.Record, through id.Version) error {
 		appendFrame(&w.frames, records[i])
 		offsets = append(offsets, w.Frames+int64(w.frames.Len()))
 	}
-	appendFrame(&w.frames, &state.Record{Version: through})
+	appendFrame(&w.frames, &model.Record{Version: through})
 	if w.Frames+int64(w.frames.Len()) > math.MaxUint32 {
 		return errors.New("the records do not fit a segment")
 	}
@@ -108,7 +108,7 @@ func (w *writer) writeAt(data []byte, offset int64) error {
 
 func (w *writer) sync() error { return w.mender.Again(w.file) }
 
-func (w *writer) index(r *state.Record, offset int64, frame []byte) {
+func (w *writer) index(r *model.Record, offset int64, frame []byte) {
 	if w.records%blockRecords == 0 {
 		w.blocks = append(w.blocks, block{uint32(offset), r.Version, r.At, r.At})
 	}

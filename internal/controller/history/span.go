@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -29,7 +29,7 @@ const (
 type head struct {
 	After, Through id.Version
 	// Earliest and Latest bound the records' times. They are zero if there is no record.
-	Earliest, Latest state.Time
+	Earliest, Latest model.Time
 	// Frames is in bytes. Each posting is a key's hash above a frame's offset, and they are sorted.
 	Frames, Postings, Blocks int64
 	// These are all that format030 has of the shares and the lacks.

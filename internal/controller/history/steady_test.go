@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -35,7 +35,7 @@ func TestAFullHistoryOfManyTenantsIsThinnedCheaplyAndFairly(t *testing.T) {
 	for v := id.Version(1); v <= changes; v++ {
 		tenant := draw()
 		made[tenant]++
-		s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: tenant, What: strings.Repeat("x", 250)}})
+		s.Add(v, []model.Record{{Version: v, At: recordAt(v).At, Tenant: tenant, What: strings.Repeat("x", 250)}})
 		if v%100 == 0 {
 			s.Flush()
 			s.Prune(began, 0)
@@ -69,12 +69,12 @@ func BenchmarkAFullHistory(b *testing.B) {
 			draw, v := zipf(r, tenants), id.Version(0)
 			flush := func() {
 				for range perFlush {
-					t, at := draw(), state.TimeOf(began)+state.Time(v/20)
-					rule := []state.NamedRule{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(v), Hi: uint16(v), Peer: 1 << 30}, PeerName: "front-ends"}}
-					s.Add(v+2, []state.Record{
+					t, at := draw(), model.TimeOf(began)+model.Time(v/20)
+					rule := []model.NamedRule{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(v), Hi: uint16(v), Peer: 1 << 30}, PeerName: "front-ends"}}
+					s.Add(v+2, []model.Record{
 						{
-							Version: v + 1, At: at, Tenant: t, Actor: 1<<40 + state.TokenID(t), ActorName: "deploy", ActorRole: state.RoleTenant, Waits: true,
-							Groups: []state.GroupChange{{ID: id.Group(1<<30 + r.IntN(10)), Name: "databases", Added: rule}},
+							Version: v + 1, At: at, Tenant: t, Actor: 1<<40 + model.TokenID(t), ActorName: "deploy", ActorRole: model.RoleTenant, Waits: true,
+							Groups: []model.GroupChange{{ID: id.Group(1<<30 + r.IntN(10)), Name: "databases", Added: rule}},
 						},
 						{Version: v + 2, At: at, Tenant: t, Confirms: []id.Version{v + 1}},
 					})

@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
@@ -226,7 +226,7 @@ func (s *Store) spans() []span {
 // Gap is a range of versions whose records are missing, from some time between Since and Until. A zero time is unknown.
 type Gap struct {
 	After, Through id.Version
-	Since, Until   state.Time
+	Since, Until   model.Time
 	// Old says that they are from a release before 0.3.0: some may be there, but with no details.
 	Old bool
 	// thinned says that only a tenant that was short of room lacks them.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -27,9 +27,9 @@ func must[T any](v T, err error) T {
 var began = time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC)
 
 // recordAt gives each version a record, one a minute, on clocks that disagree by a few minutes.
-func recordAt(v id.Version) state.Record {
+func recordAt(v id.Version) model.Record {
 	at := began.Add(time.Duration(v+v%3*4) * time.Minute)
-	return state.Record{Version: v, At: state.TimeOf(at), Tenant: id.Tenant(1 + v%2), Actor: state.TokenID(1 + v%5), What: "a change"}
+	return model.Record{Version: v, At: model.TimeOf(at), Tenant: id.Tenant(1 + v%2), Actor: model.TokenID(1 + v%5), What: "a change"}
 }
 
 func open(t *testing.T, dir string, bytes int64) *Store {
@@ -40,7 +40,7 @@ func open(t *testing.T, dir string, bytes int64) *Store {
 
 func apply(s *Store, after, through id.Version) {
 	for v := after + 1; v <= through; v++ {
-		s.Add(v, []state.Record{recordAt(v)})
+		s.Add(v, []model.Record{recordAt(v)})
 		if v%50 == 0 {
 			s.Flush()
 		}
@@ -51,7 +51,7 @@ func apply(s *Store, after, through id.Version) {
 func scan(s *Store, q Query) (found []id.Version, gaps []Gap, err error) {
 	v := must(s.View(context.Background(), 0))
 	defer v.Close()
-	err = v.Scan(context.Background(), q, func(r *state.Record) bool { found = append(found, r.Version); return true })
+	err = v.Scan(context.Background(), q, func(r *model.Record) bool { found = append(found, r.Version); return true })
 	return found, v.Gaps(q), err
 }
 
@@ -73,7 +73,7 @@ func wantWhole(t *testing.T, s *Store, after, through id.Version) {
 }
 
 func fetchFrom(s *Store) Fetch {
-	return func(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error) {
+	return func(ctx context.Context, after, through id.Version, since model.Time) (io.ReadCloser, error) {
 		var body bytes.Buffer
 		return io.NopCloser(&body), s.Export(ctx, &body, after, through, since, 1)
 	}
@@ -82,7 +82,7 @@ func fetchFrom(s *Store) Fetch {
 func TestQueriesAgreeWithAPlainSearch(t *testing.T) {
 	s := open(t, t.TempDir(), 1<<20)
 	apply(s, 0, 5000)
-	at := func(minute int) state.Time { return state.TimeOf(began.Add(time.Duration(minute) * time.Minute)) }
+	at := func(minute int) model.Time { return model.TimeOf(began.Add(time.Duration(minute) * time.Minute)) }
 	for i := range 200 {
 		q := Query{Keys: []Key{Tenant(1), Token(2)}[:1+i%2], After: id.Version(i * 7), Through: id.Version(5000 - i*5), Since: at(i * 13), Until: at(5100 - i*11), NewestFirst: i%3 == 0}
 		var want []id.Version
@@ -138,7 +138,7 @@ func TestGapsAreKnownAndFilledFromOthers(t *testing.T) {
 	if gaps, _ := s.Status(); len(gaps) != 2 || gaps[1].Through != 2777 {
 		t.Fatalf("the gaps are %+v", gaps)
 	}
-	cutShort := func(ctx context.Context, after, through id.Version, since state.Time) (io.ReadCloser, error) {
+	cutShort := func(ctx context.Context, after, through id.Version, since model.Time) (io.ReadCloser, error) {
 		return io.NopCloser(io.LimitReader(must(fetchFrom(whole)(ctx, after, through, since)), 5000)), nil
 	}
 	if err := s.Fill(t.Context(), cutShort, began); err == nil {
@@ -218,10 +218,10 @@ func TestOneTenantsFloodPushesOutOnlyItsOwnHistory(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, size)
 	apply(s, 0, 2000)
-	flood := state.Record{Tenant: 9, What: strings.Repeat("x", 1000)}
+	flood := model.Record{Tenant: 9, What: strings.Repeat("x", 1000)}
 	for flood.Version = 2001; flood.Version <= 7000; flood.Version++ {
 		flood.At = recordAt(flood.Version).At
-		s.Add(flood.Version, []state.Record{flood, recordAt(flood.Version)})
+		s.Add(flood.Version, []model.Record{flood, recordAt(flood.Version)})
 		if flood.Version%50 == 0 {
 			s.Flush()
 			s.Prune(began, 0)

@@ -10,7 +10,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -18,7 +18,7 @@ import (
 func (s *Store) roomy() bool { return s.spare.Load() > max(2*s.fullSegment(), s.needed.Load()) }
 
 // eachFuller visits, newest first, the parts of another replica's segments that have what a thinned one here lacks, while they fit.
-func (s *Store) eachFuller(ctx context.Context, fetch Fetch, since state.Time, visit func(ours, theirs *span, frames io.Reader) (more bool, _ error)) error {
+func (s *Store) eachFuller(ctx context.Context, fetch Fetch, since model.Time, visit func(ours, theirs *span, frames io.Reader) (more bool, _ error)) error {
 	for below, more := id.Forever, true; more; {
 		thinned := s.summary.Load().thinned
 		i, _ := slices.BinarySearchFunc(thinned, below, func(segment span, v id.Version) int { return cmp.Compare(segment.After, v) })
@@ -89,11 +89,11 @@ func (s *Store) copyBack(ours, theirs *span, frames io.Reader) error {
 	part.clip(theirs.After, theirs.Through)
 	part.Earliest, part.Latest = cmp.Or(theirs.Earliest, ours.Earliest), cmp.Or(theirs.Latest, ours.Latest)
 	before.Latest, after.Earliest = max(ours.Earliest, cmp.Or(theirs.Earliest, ours.Latest)), min(ours.Latest, cmp.Or(theirs.Latest, ours.Earliest))
-	records = slices.DeleteFunc(records, func(r *state.Record) bool {
+	records = slices.DeleteFunc(records, func(r *model.Record) bool {
 		return r.Version <= part.After || r.Version > part.lacks.of(r.Tenant).Through
 	})
 	records = append(records, kept...)
-	slices.SortStableFunc(records, func(a, b *state.Record) int { return cmp.Compare(a.Version, b.Version) })
+	slices.SortStableFunc(records, func(a, b *model.Record) int { return cmp.Compare(a.Version, b.Version) })
 	lacks := part.lacks.all()
 	for i, l := range lacks {
 		if other := theirs.lacks.of(l.Tenant); other.Through < l.Through {
@@ -127,7 +127,7 @@ func (s *Store) copyBack(ours, theirs *span, frames io.Reader) error {
 }
 
 // recordsOf reads a sealed segment, or sets it aside. The caller holds rewriting.
-func (s *Store) recordsOf(segment *span) ([]*state.Record, error) {
+func (s *Store) recordsOf(segment *span) ([]*model.Record, error) {
 	file, err := s.openChecked(segment)
 	if err != nil {
 		return nil, err
@@ -137,7 +137,7 @@ func (s *Store) recordsOf(segment *span) ([]*state.Record, error) {
 }
 
 // readRecords reads so many bytes of frames, and leaves out the marks.
-func readRecords(from io.Reader, left int64) (records []*state.Record, _ error) {
+func readRecords(from io.Reader, left int64) (records []*model.Record, _ error) {
 	var frame bytes.Buffer
 	for in := bufio.NewReader(from); left > 0; {
 		r, size, err := readFrame(in, &frame)

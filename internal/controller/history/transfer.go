@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
@@ -25,7 +25,7 @@ const exportWait = 5 * time.Second
 
 // Export writes the newest segments that overlap the versions after one and through another, newest
 // first, until it has written about so many bytes. Each is its preface and then its frames. A damaged one is left out.
-func (s *Store) Export(ctx context.Context, w io.Writer, after, through id.Version, since state.Time, bytes int64) (incomplete error) {
+func (s *Store) Export(ctx context.Context, w io.Writer, after, through id.Version, since model.Time, bytes int64) (incomplete error) {
 	view := func(through id.Version) (*View, error) {
 		ctx, cancel := context.WithTimeout(ctx, exportWait)
 		defer cancel()
@@ -142,7 +142,7 @@ func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, e
 	defer file.Close()
 	w := newWriter(file, want.After)
 	w.Through, w.Old, w.lacks = want.Through, want.Old, want.lacks
-	var records []*state.Record
+	var records []*model.Record
 	var frame bytes.Buffer
 	for left := want.Frames; left > 0; {
 		r, size, err := readFrame(in, &frame)

@@ -8,12 +8,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/importer"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/save"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
 // UpgradeBackup returns a backup as Inspect and Restore need it. One of an earlier release crosses the bridge, and keeps its version, date and doubts.
 func UpgradeBackup(ctx context.Context, b *backup.Backup) (*backup.Backup, error) {
-	if !state.IsOlder(b.State) {
+	if !save.IsOlder(b.State) {
 		return b, nil
 	}
 	handed, err := askBridge[handover.Backup](ctx, handover.Backup{State: b.State, History: b.History, Altered: b.Altered}, "backup")

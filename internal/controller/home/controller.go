@@ -16,7 +16,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -143,19 +144,19 @@ func identify(conn tls.ConnectionState) (consensus.NodeID, error) {
 // Genesis is the command to propose while the state has no epoch, or nil on a controller that joined
 // later. The epoch is drawn afresh and never stored, so a cluster that has lost every disk cannot give
 // the old epoch's versions a second meaning.
-func (c *Controller) Genesis() *state.Command {
-	g := &state.Genesis{Epoch: id.Epoch(random()), Revision: revision.Current}
+func (c *Controller) Genesis() *apply.Command {
+	g := &apply.Genesis{Epoch: id.Epoch(random()), Revision: revision.Current}
 	hash, err := hex.DecodeString(c.FirstToken)
 	if err != nil || copy(g.OperatorToken[:], hash) != len(g.OperatorToken) {
 		return nil
 	}
 	_, _ = rand.Read(g.Secret[:]) // never fails
-	return &state.Command{Genesis: g}
+	return &apply.Command{Genesis: g}
 }
 
 // Record is the controller as the replicated state should describe it.
-func (c *Controller) Record() (state.Controller, error) {
-	record := state.Controller{Node: uint64(c.ID), Name: c.Name, Zone: c.Zone, APIAddr: c.Advertise.API, HostsAddr: c.Advertise.Hosts, PeerAddr: c.Advertise.Peers}
+func (c *Controller) Record() (model.Controller, error) {
+	record := model.Controller{Node: uint64(c.ID), Name: c.Name, Zone: c.Zone, APIAddr: c.Advertise.API, HostsAddr: c.Advertise.Hosts, PeerAddr: c.Advertise.Peers}
 	if c.Listen == c.Advertise {
 		return record, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
@@ -27,7 +28,7 @@ func CheckClosedToVMs(spec ControllerSpec, b *backup.Backup) error {
 }
 
 // checkOutsidePools refuses an address that a tenant has or may get, which no firewall makes safe.
-func checkOutsidePools(spec ControllerSpec, st *state.State) error {
+func checkOutsidePools(spec ControllerSpec, st *store.View) error {
 	record, err := (&Controller{controllerSettings: controllerSettings{ControllerSpec: spec}}).Record()
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node/access"
@@ -13,10 +15,10 @@ import (
 
 func TestAControllerIsRestoredOnlyWhereNoVMReachesIt(t *testing.T) {
 	st := state.New()
-	operator := st.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Current}}).Token
-	for _, c := range []state.Command{
-		{PutController: &state.Controller{Node: 1, Name: "old", APIAddr: "192.0.2.1:1", HostsAddr: "192.0.2.1:2", PeerAddr: "192.0.2.1:3"}},
-		{Actor: operator, EnrolHost: &state.EnrolHost{Name: "host", Capacity: state.Size{CPUs: 1, MemoryMiB: 1}}},
+	operator := st.Apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Current}}).Token
+	for _, c := range []apply.Command{
+		{PutController: &model.Controller{Node: 1, Name: "old", APIAddr: "192.0.2.1:1", HostsAddr: "192.0.2.1:2", PeerAddr: "192.0.2.1:3"}},
+		{Actor: operator, EnrolHost: &apply.EnrolHost{Name: "host", Capacity: model.Size{CPUs: 1, MemoryMiB: 1}}},
 	} {
 		if err := st.Apply(&c).Err; err != nil {
 			t.Fatal(err)
@@ -36,8 +38,8 @@ func TestAControllerIsRestoredOnlyWhereNoVMReachesIt(t *testing.T) {
 
 func TestNoControllerIsRestoredInsideAPool(t *testing.T) {
 	st := state.New()
-	operator := st.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Current}}).Token
-	if err := st.Apply(&state.Command{Actor: operator, AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}}).Err; err != nil {
+	operator := st.Apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Current}}).Token
+	if err := st.Apply(&apply.Command{Actor: operator, AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}}).Err; err != nil {
 		t.Fatal(err)
 	}
 	var saved bytes.Buffer

@@ -11,6 +11,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node"
@@ -70,23 +72,23 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if err != nil {
 			return err
 		}
-		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revision: revision.Current, Successor: &successor}
+		restore := &apply.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revision: revision.Current, Successor: &successor}
 		version := restored.Ledger().Version()
 		if !b.Unvouched && b.DoubtedFrom == 0 {
-			restore.Resumes = &state.BackupPoint{Version: version, Taken: restored.Calendar().When(state.DateOf(b.Taken))}
+			restore.Resumes = &model.BackupPoint{Version: version, Taken: restored.Calendar().When(model.DateOf(b.Taken))}
 		}
 		// This machine's clock is only a guess, until a second one or the operator bears it out.
-		at, offline := restored.Calendar().End(state.DateOf(now)), state.SteadyReading{Clock: state.Offline}
-		result := restored.Apply(&state.Command{At: at, Steady: offline, Restore: restore})
+		at, offline := restored.Calendar().End(model.DateOf(now)), model.SteadyReading{Clock: model.Offline}
+		result := restored.Apply(&apply.Command{At: at, Steady: offline, Restore: restore})
 		if result.Err != nil {
 			return result.Err
 		}
 		if b.DoubtedFrom != 0 {
 			restored.Doubt(b.DoubtedFrom)
 		}
-		results := []state.Result{result}
+		results := []model.Result{result}
 		if trust == SuspendAll {
-			results = append(results, restored.Apply(&state.Command{At: at, Steady: offline, Suspend: &state.Suspend{Spared: token}}))
+			results = append(results, restored.Apply(&apply.Command{At: at, Steady: offline, Suspend: &apply.Suspend{Spared: token}}))
 		}
 		if err := restoreHistory(founder.Dir, b, version, results); err != nil {
 			return err
@@ -118,7 +120,7 @@ func found(authority *pki.Authority, founders []Founder, keep func(access.Access
 	if err := keep(operator); err != nil {
 		return err
 	}
-	if err := begin(&s, state.HashToken(operator.Token)); err != nil {
+	if err := begin(&s, model.HashToken(operator.Token)); err != nil {
 		return err
 	}
 	for i, f := range founders {
@@ -131,7 +133,7 @@ func found(authority *pki.Authority, founders []Founder, keep func(access.Access
 }
 
 func createController(dir string, spec ControllerSpec) (node.Folder, error) {
-	if err := state.CheckControllerName(spec.Name); err != nil {
+	if err := model.CheckControllerName(spec.Name); err != nil {
 		return node.Folder{}, err
 	}
 	if err := spec.Advertise.CheckReachable(); err != nil {

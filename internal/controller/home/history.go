@@ -15,7 +15,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/save"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
@@ -56,12 +57,12 @@ type Contents struct {
 	Gaps []history.Gap
 	// UsageGaps are the times whose usage could not be read.
 	UsageGaps []usage.Period
-	Calendar  state.Calendar
+	Calendar  model.Calendar
 }
 
 // Inspect fails for a backup that cannot be restored.
 func Inspect(b *backup.Backup) (Contents, error) {
-	ledger, calendar, err := state.CheckSnapshot(bytes.NewReader(b.State))
+	ledger, calendar, err := save.CheckSnapshot(bytes.NewReader(b.State))
 	if err != nil {
 		return Contents{}, fmt.Errorf("reading the backup's state: %w", err)
 	}
@@ -77,7 +78,7 @@ func Inspect(b *backup.Backup) (Contents, error) {
 }
 
 // restoreHistory starts a folder's history with a backup's, up to the version of its state, and goes on with the restore itself.
-func restoreHistory(dir string, b *backup.Backup, version id.Version, restore []state.Result) (err error) {
+func restoreHistory(dir string, b *backup.Backup, version id.Version, restore []model.Result) (err error) {
 	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
 	if err != nil {
 		return err

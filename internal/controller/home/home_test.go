@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
@@ -55,7 +55,7 @@ func TestFoldersArePrivateAndHoldNoToken(t *testing.T) {
 	}
 	c := open(t, f.Dir)
 	first, second := c.Genesis().Genesis, c.Genesis().Genesis
-	if first.OperatorToken != state.HashToken(operator.Token) {
+	if first.OperatorToken != model.HashToken(operator.Token) {
 		t.Error("the genesis does not admit the operator's token")
 	}
 	if first.Epoch == second.Epoch || first.Secret == second.Secret {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -72,7 +73,7 @@ func operatorsTrail(t *testing.T, c *Controller) (trail []string) {
 	v, err := h.View(t.Context(), 0)
 	check(t, err)
 	defer v.Close()
-	check(t, v.Scan(t.Context(), history.Query{Keys: []history.Key{history.Tenant(id.Fleet)}, Through: id.Forever}, func(r *state.Record) bool {
+	check(t, v.Scan(t.Context(), history.Query{Keys: []history.Key{history.Tenant(id.Fleet)}, Through: id.Forever}, func(r *model.Record) bool {
 		trail = append(trail, r.What)
 		return true
 	}))

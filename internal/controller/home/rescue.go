@@ -13,6 +13,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
@@ -89,7 +91,7 @@ func (c *Controller) Salvage(ctx context.Context, w io.Writer) (Salvaged, error)
 		return Salvaged{}, err
 	}
 	// Commands that were never committed say nothing of what the others had done by then.
-	var at state.Time
+	var at model.Time
 	version := m.loaded
 	for _, command := range m.applied[:log.Committed] {
 		at, version = cmp.Or(command.at, at), command.version
@@ -121,7 +123,7 @@ type salvaged struct {
 
 // appliedCommand is the time that a command brought the clock to, and the state's version after it.
 type appliedCommand struct {
-	at      state.Time
+	at      model.Time
 	version id.Version
 }
 
@@ -130,8 +132,8 @@ func (m *salvaged) Apply(commands [][]byte) {
 		if m.err != nil {
 			return
 		}
-		var command *state.Command
-		command, m.err = state.Decode(data)
+		var command *apply.Command
+		command, m.err = apply.Decode(data)
 		if m.err == nil {
 			result := m.state.Apply(command)
 			m.applied = append(m.applied, appliedCommand{m.state.Clock().Reached, m.state.Ledger().Version()})

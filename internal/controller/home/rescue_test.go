@@ -13,6 +13,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node"
@@ -102,14 +104,14 @@ func TestWhatWasPendingInABackupGetsItsTimeOfEnforcement(t *testing.T) {
 	check(t, err)
 	st, err := state.Load(bytes.NewReader(b.State))
 	check(t, err)
-	pending, dir := state.Record{Version: st.Ledger().Version(), At: 1, Tenant: 1, Waits: true}, t.TempDir()
-	result := st.Apply(&state.Command{At: 2, Restore: &state.Restore{Epoch: 7, AtLeast: 1 << 40, Revision: revision.Current}})
-	check(t, restoreHistory(dir, b, pending.Version, []state.Result{result}))
+	pending, dir := model.Record{Version: st.Ledger().Version(), At: 1, Tenant: 1, Waits: true}, t.TempDir()
+	result := st.Apply(&apply.Command{At: 2, Restore: &apply.Restore{Epoch: 7, AtLeast: 1 << 40, Revision: revision.Current}})
+	check(t, restoreHistory(dir, b, pending.Version, []model.Result{result}))
 	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
 	check(t, err)
 	defer h.Close()
 	h.Loaded(result.Version)
-	h.Add(result.Version+1, []state.Record{{Version: result.Version + 1, At: 3, Tenant: 1, Confirms: []id.Version{pending.Version}}})
+	h.Add(result.Version+1, []model.Record{{Version: result.Version + 1, At: 3, Tenant: 1, Confirms: []id.Version{pending.Version}}})
 	v, err := h.View(t.Context(), result.Version+1)
 	check(t, err)
 	defer v.Close()
@@ -128,7 +130,7 @@ func TestARestoreTakesAFreshlyFormattedDisk(t *testing.T) {
 }
 
 func TestARestoreSaysWhereItsBackupStandsOnlyIfThatIsSure(t *testing.T) {
-	restore := func(b *backup.Backup) (*Controller, *state.BackupPoint) {
+	restore := func(b *backup.Backup) (*Controller, *model.BackupPoint) {
 		f := founder(t, "127.0.0.1")
 		check(t, Restore(discard, f, b, ResumeAll))
 		c := open(t, f.Dir)
@@ -154,7 +156,7 @@ func TestARestoreSaysWhereItsBackupStandsOnlyIfThatIsSure(t *testing.T) {
 	b := salvage(t, c)
 	contents, err := Inspect(b)
 	check(t, err)
-	if _, got = restore(b); got == nil || *got != (state.BackupPoint{Version: contents.Version, Taken: state.TimeOf(b.Taken)}) {
+	if _, got = restore(b); got == nil || *got != (model.BackupPoint{Version: contents.Version, Taken: model.TimeOf(b.Taken)}) {
 		t.Errorf("a backup of version %d, taken at %v, stands at %v", contents.Version, b.Taken, got)
 	}
 	b.DoubtedFrom = contents.Version

@@ -7,6 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -14,10 +16,10 @@ import (
 func startClock(s *state.Live, wall time.Time) bool {
 	var keeper clock.Keeper
 	for ran := time.Duration(0); ran < 5*time.Second; ran += clock.Every {
-		now, steady := time.Unix(1, 0).Add(ran), state.SteadyReading{Clock: 7, MS: 1000 + ran.Milliseconds()}
-		keeper.Hear(1, clock.Readings{Steady: steady, Wall: state.DateOf(wall.Add(ran))}, now, now)
+		now, steady := time.Unix(1, 0).Add(ran), model.SteadyReading{Clock: 7, MS: 1000 + ran.Milliseconds()}
+		keeper.Hear(1, clock.Readings{Steady: steady, Wall: model.DateOf(wall.Add(ran))}, now, now)
 		if set := keeper.Plan(s.View, clock.Cluster{Self: 1, Members: map[uint64]bool{1: true}}, now); set != nil {
-			s.Apply(&state.Command{At: state.TimeOf(wall.Add(ran)), Steady: steady, SetClock: set})
+			s.Apply(&apply.Command{At: model.TimeOf(wall.Add(ran)), Steady: steady, SetClock: set})
 		}
 	}
 	return s.Clock().Stopped == 0
@@ -26,23 +28,23 @@ func startClock(s *state.Live, wall time.Time) bool {
 func TestOldEndsKeepTheirDatesOnTheClustersClock(t *testing.T) {
 	timed := 0
 	for name, old := range bridgetest.States(t, "0.5.0") {
-		ends := map[id.Version]state.Date{}
+		ends := map[id.Version]model.Date{}
 		for _, b := range old.Blocks {
-			ends[id.Version(b.Added)] = max(ends[id.Version(b.Added)], state.Date(b.Expires))
+			ends[id.Version(b.Added)] = max(ends[id.Version(b.Added)], model.Date(b.Expires))
 		}
 		if timed += len(ends); len(ends) == 0 {
 			continue
 		}
-		last := state.Date(old.Network.Counted.At).Time()
+		last := model.Date(old.Network.Counted.At).Time()
 		if startClock(must(Import(old)), last.Add(-time.Minute)) {
 			t.Errorf("%s: a clock that has gone back is believed", name)
 		}
 		s := must(Import(old))
-		if !startClock(s, last.Add(time.Minute)) || s.Calendar().Offset() != 0 || s.Clock().Reached.Sub(state.TimeOf(last)) < time.Minute {
+		if !startClock(s, last.Add(time.Minute)) || s.Calendar().Offset() != 0 || s.Clock().Reached.Sub(model.TimeOf(last)) < time.Minute {
 			t.Fatalf("%s: the clock is %+v", name, s.Clock())
 		}
 		for _, was := range old.Blocks {
-			for b := range s.Blocks(id.Tenant(was.Tenant), state.BlockKey{}) {
+			for b := range s.Blocks(id.Tenant(was.Tenant), model.BlockKey{}) {
 				if b.Until(s.Calendar()) == ends[b.Added] {
 					delete(ends, b.Added)
 				}

@@ -5,7 +5,8 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/save"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -13,7 +14,7 @@ import (
 // heirs makes an undated note of each disk for which a restore of an earlier release holds a VM.
 var heirs = conversion{
 	replaces: []string{"Disk.Succeeds", "Disk.MissingHeir", "Disk.StraysHeir", "VM.FormerDisks"},
-	convert: func(old *handover.State, to *state.Records) error {
+	convert: func(old *handover.State, to *save.Records) error {
 		for i, v := range old.VMs {
 			to.VMs[i].HasUnlistedDisk = len(v.FormerDisks) > 0
 		}
@@ -32,7 +33,7 @@ var heirs = conversion{
 		for _, d := range to.Disks {
 			if notes := later[d.ID]; d.Doubted && notes != nil {
 				slices.SortFunc(notes, func(a, b vm.Note) int { return cmp.Compare(a.Disk, b.Disk) })
-				d.Later = &state.LaterDisks{Notes: notes}
+				d.Later = &model.LaterDisks{Notes: notes}
 			}
 		}
 		return nil

@@ -2,7 +2,7 @@
 // since every controller must come to the same state by itself.
 //
 // It first copies each old field to the live one that has the same key, and then runs the conversions.
-// It knows the live state only as state.Records.
+// It knows the live state only as save.Records.
 package importer
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/save"
 )
 
 // A conversion does what a plain copy cannot, for records whose fields or meaning have changed.
@@ -18,7 +19,7 @@ type conversion struct {
 	// replaces names the old fields that are not copied, as "Disk.MissingHeir". Every other field needs a live one.
 	replaces []string
 	// convert, unless nil, completes the copy. Each of the copy's lists is in the order of the old one. It must not change old.
-	convert func(old *handover.State, to *state.Records) error
+	convert func(old *handover.State, to *save.Records) error
 }
 
 // conversions run in this order.
@@ -51,12 +52,12 @@ func Import(old *handover.State) (*state.Live, error) {
 	return state.FromRecords(records)
 }
 
-func convert(old *handover.State) (*state.Records, error) {
+func convert(old *handover.State) (*save.Records, error) {
 	var replaced []string
 	for _, c := range conversions {
 		replaced = append(replaced, c.replaces...)
 	}
-	records, err := copyAs[state.Records](old, replaced)
+	records, err := copyAs[save.Records](old, replaced)
 	for _, c := range conversions {
 		if err == nil && c.convert != nil {
 			err = c.convert(old, records)

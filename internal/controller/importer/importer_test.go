@@ -11,6 +11,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fieldtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -40,7 +43,7 @@ func upgraded(t *testing.T, old *handover.State) *state.Live {
 	if err := s.CheckLoaded(); err != nil {
 		t.Fatal(err)
 	}
-	if err := s.Apply(&state.Command{At: bridgetest.ClosedAt, Revision: revision.Current, Rollout: &rollout.Command{Start: 1}}).Err; err != nil {
+	if err := s.Apply(&apply.Command{At: bridgetest.ClosedAt, Revision: revision.Current, Rollout: &rollout.Command{Start: 1}}).Err; err != nil {
 		t.Fatal(err)
 	}
 	return s
@@ -101,20 +104,20 @@ func checkReach(t *testing.T, fromLog, fromSnapshot []byte) {
 }
 
 // checkKept asks the live state, as its readers do, for what the old one had.
-func checkKept(t *testing.T, old *handover.State, s *state.State) {
+func checkKept(t *testing.T, old *handover.State, s *store.View) {
 	ledger, counts := s.Ledger(), s.Counts()
 	got := []int{counts.Hosts, counts.Tenants, counts.VMs, int(ledger.Epoch()), int(ledger.Version())}
 	if want := []int{len(old.Hosts), len(old.Tenants), len(old.VMs), int(old.Rollout.Epoch), int(old.Rollout.Version + 1)}; !slices.Equal(got, want) {
 		t.Errorf("the hosts, tenants, VMs, epoch and version are %d, and not %d", got, want)
 	}
 	for _, was := range old.VMs {
-		v := s.VM(id.Tenant(was.Tenant), state.VMRef{Name: was.Name})
+		v := s.VM(id.Tenant(was.Tenant), model.VMRef{Name: was.Name})
 		if v == nil || v.ID != id.VM(was.ID) || v.Host != id.Host(was.Host) || v.Disk != id.Disk(was.Disk) || len(v.Groups) != len(was.Groups) || s.HolderID(v.Tenant, v.Addr) != v.ID {
 			t.Errorf("%+v has become %+v", was, v)
 		}
 	}
 	for _, was := range old.Groups {
-		g := s.Group(id.Tenant(was.Tenant), state.GroupRef{Name: was.Name})
+		g := s.Group(id.Tenant(was.Tenant), model.GroupRef{Name: was.Name})
 		if g == nil || len(g.Rules) != len(was.Rules) || len(g.RuleSets()) != 1+len(slices.DeleteFunc(was.Sets, func(set handover.RuleSetID) bool { return set == "" })) {
 			t.Errorf("%+v has become %+v", was, g)
 		}
@@ -170,7 +173,7 @@ func TestACopyGoesByNumbersAndLosesNoField(t *testing.T) {
 	type renamed struct {
 		Added bool             `cbor:"3,keyasint"`
 		Notes map[uint8]*[]int `cbor:"2,keyasint"`
-		Title state.Code       `cbor:"1,keyasint"`
+		Title model.Code       `cbor:"1,keyasint"`
 	}
 	type reduced struct {
 		Name string `cbor:"1,keyasint"`

@@ -5,7 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 func TestAnOldTokenNamesItsMakerOnlyIfThatIsCertain(t *testing.T) {
@@ -15,12 +15,12 @@ func TestAnOldTokenNamesItsMakerOnlyIfThatIsCertain(t *testing.T) {
 		}
 		child := old.Tokens[1]
 		child.Parent = old.Tokens[0].ID
-		maker := func() state.TokenID { return upgraded(t, old).Token(state.TokenID(child.ID)).Maker }
+		maker := func() model.TokenID { return upgraded(t, old).Token(model.TokenID(child.ID)).Maker }
 		certain := maker()
 		child.Independent = true
 		ifIndependent := maker()
 		child.Independent, old.Retired = false, map[handover.TenantID][]handover.SecretMark{child.Tenant: {1}}
-		if afterRotation := maker(); certain != state.TokenID(child.Parent) || ifIndependent != 0 || afterRotation != 0 {
+		if afterRotation := maker(); certain != model.TokenID(child.Parent) || ifIndependent != 0 || afterRotation != 0 {
 			t.Fatalf("the makers are %v, %v and %v, want only the first to be %v", certain, ifIndependent, afterRotation, child.Parent)
 		}
 		return

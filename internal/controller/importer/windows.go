@@ -2,7 +2,7 @@ package importer
 
 import (
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/save"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -11,7 +11,7 @@ import (
 // windows makes ops of the facts that hosts enforce.
 var windows = conversion{
 	replaces: []string{"Window.Facts"},
-	convert: func(old *handover.State, to *state.Records) error {
+	convert: func(old *handover.State, to *save.Records) error {
 		for i, w := range old.Rollout.Tenants {
 			ops := make([]rollout.DatedOp, len(w.Facts))
 			for j := range w.Facts {

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -29,25 +31,25 @@ type sender struct {
 }
 
 func newFloods(t *testing.T) *floods {
-	return floodsIn(t, state.Genesis{Epoch: 1, Revision: revision.Current})
+	return floodsIn(t, apply.Genesis{Epoch: 1, Revision: revision.Current})
 }
 
-func floodsIn(t *testing.T, genesis state.Genesis) *floods {
+func floodsIn(t *testing.T, genesis apply.Genesis) *floods {
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
 	s.Replica = New(s.now, Config{Self: 1, Salt: 1})
-	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
-	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
-	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}})
+	s.apply(&apply.Command{Rollout: &rollout.Command{Start: 1}})
+	s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	for i := range 8 {
 		name, at := fmt.Sprint("host-", i), policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
-		host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: name, Key: state.HashToken(name), Capacity: state.Size{CPUs: 8, MemoryMiB: 8192}}}).Host
-		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 77, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		host := s.apply(&apply.Command{Actor: s.operator(), EnrolHost: &apply.EnrolHost{Name: name, Key: model.HashToken(name), Capacity: model.Size{CPUs: 8, MemoryMiB: 8192}}}).Host
+		s.apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 77, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 		s.up = append(s.up, host)
 	}
 	s.run(2 * timing.Lease)
 	on := func(name string, host id.Host, rules int) *sender {
-		tenant := s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: name}}).Tenant
-		s.apply(&state.Command{Actor: s.operator(), Change: &state.Change{Tenant: tenant, Edits: []state.Edit{{CreateVM: &state.CreateVM{Host: host}}}}})
+		tenant := s.apply(&apply.Command{Actor: s.operator(), CreateTenant: &apply.CreateTenant{Name: name}}).Tenant
+		s.apply(&apply.Command{Actor: s.operator(), Change: &statechange.Change{Tenant: tenant, Edits: []statechange.Edit{{CreateVM: &statechange.CreateVM{Host: host}}}}})
 		return &sender{tenant: tenant, rules: rules}
 	}
 	f := &floods{s, s.up[0], on("loud", s.up[0], 200), on("quiet", s.up[0], 5), on("far", s.up[1], 200), scheduler.New(scheduler.Config{Outpaced: func() bool { return false }})}
@@ -60,12 +62,12 @@ func floodsIn(t *testing.T, genesis state.Genesis) *floods {
 func (f *floods) beat(direction policy.Direction) {
 	f.scheduler.Hear(f.now, f.backlog)
 	for _, s := range []*sender{f.loud, f.quiet, f.far} {
-		set := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
+		set := &statechange.SetRules{Group: model.GroupRef{Name: model.DefaultGroupName}}
 		for i := range s.rules {
 			port := uint16(1 + i + s.made%2*s.rules)
-			set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: direction, Proto: policy.TCP, Lo: port, Hi: port}})
+			set.Rules = append(set.Rules, model.RuleSpec{Rule: policy.Rule{Direction: direction, Proto: policy.TCP, Lo: port, Hi: port}})
 		}
-		if f.try(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: s.tenant, Edits: []state.Edit{{SetRules: set}}}}) {
+		if f.try(&apply.Command{Actor: f.operator(), Change: &statechange.Change{Tenant: s.tenant, Edits: []statechange.Edit{{SetRules: set}}}}) {
 			s.made++
 		} else {
 			s.refused++
@@ -74,7 +76,7 @@ func (f *floods) beat(direction policy.Direction) {
 	f.run(timing.Beat)
 }
 
-func (f *floods) try(c *state.Command) bool {
+func (f *floods) try(c *apply.Command) bool {
 	impact := c.Impact(f.State())
 	ticket, _ := f.scheduler.Submit(f.now, scheduler.Request{Tenant: c.Change.Tenant, Impact: impact, Class: scheduler.ClassOf(impact)})
 	f.scheduler.Step(f.now)
@@ -184,7 +186,7 @@ func TestTheSchedulerIsToldOfALargeWriteOffOnce(t *testing.T) {
 		for _, host := range hosts {
 			fence.Fences = append(fence.Fences, rollout.SessionRef{Host: host, Session: s.state.Ledger().Host(host).Latest})
 		}
-		s.apply(&state.Command{Rollout: fence})
+		s.apply(&apply.Command{Rollout: fence})
 		s.run(timing.Beat)
 		if s.backlog.WritesOff != (len(hosts) == manySessions) {
 			t.Errorf("after %d fences, WritesOff is %v", len(hosts), s.backlog.WritesOff)

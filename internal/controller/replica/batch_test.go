@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -20,60 +23,62 @@ import (
 // churn writes a log in which hosts come, hold VMs and go. Many of its commands are refused.
 func churn(seed uint64) (log [][]byte) {
 	r, s := rand.New(rand.NewPCG(seed, 0)), state.New()
-	var operator state.TokenID
-	run := func(c state.Command) state.Result {
+	var operator model.TokenID
+	run := func(c apply.Command) model.Result {
 		c.Actor = operator
 		log = append(log, c.Encode())
 		return s.Apply(&c)
 	}
-	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	run(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
-	tenant, hosts := run(state.Command{CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant, []id.Host{0}
-	change := func(e state.Edit) { run(state.Command{Change: &state.Change{Tenant: tenant, Edits: []state.Edit{e}}}) }
-	web := state.GroupRef{Name: "web"}
-	change(state.Edit{CreateGroup: &state.CreateGroup{Name: web.Name}})
+	operator = run(apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	run(apply.Command{AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	tenant, hosts := run(apply.Command{CreateTenant: &apply.CreateTenant{Name: "acme"}}).Tenant, []id.Host{0}
+	change := func(e statechange.Edit) {
+		run(apply.Command{Change: &statechange.Change{Tenant: tenant, Edits: []statechange.Edit{e}}})
+	}
+	web := model.GroupRef{Name: "web"}
+	change(statechange.Edit{CreateGroup: &statechange.CreateGroup{Name: web.Name}})
 	for i := range 300 {
 		// The first hosts stay, so that a change of web concerns only some of the tenant's.
 		target, version := hosts[len(hosts)-1], s.Ledger().Version()
 		vm, stays := fmt.Sprint("vm-", target), len(hosts) < 4
-		h, host := s.Ledger().Host(target), &state.HostCommand{Host: target}
+		h, host := s.Ledger().Host(target), &apply.HostCommand{Host: target}
 		switch kind := r.IntN(14); {
 		case h == nil || stays && len(h.Tenants()) > 0:
 			name := fmt.Sprint("host-", i)
-			hosts = append(hosts, run(state.Command{EnrolHost: &state.EnrolHost{Name: name, Key: state.HashToken(name), Capacity: state.Size{CPUs: 8, MemoryMiB: 8192}}}).Host)
+			hosts = append(hosts, run(apply.Command{EnrolHost: &apply.EnrolHost{Name: name, Key: model.HashToken(name), Capacity: model.Size{CPUs: 8, MemoryMiB: 8192}}}).Host)
 		case kind < 2:
 			at := policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
-			run(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: target, Token: id.Token(i + 1), After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+			run(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: target, Token: id.Token(i + 1), After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 		case kind < 4:
-			run(state.Command{Rollout: &rollout.Command{Resume: true, Advances: []rollout.Advance{
+			run(apply.Command{Rollout: &rollout.Command{Resume: true, Advances: []rollout.Advance{
 				{Tenant: id.Fleet, Cleared: version, Opened: version}, {Tenant: tenant, Cleared: version, Opened: version},
 			}}})
 		case stays:
-			change(state.Edit{CreateVM: &state.CreateVM{Name: vm, Host: target}})
+			change(statechange.Edit{CreateVM: &statechange.CreateVM{Name: vm, Host: target}})
 		case kind == 4:
-			change(state.Edit{CreateVM: &state.CreateVM{Name: vm, Host: target, Groups: []state.GroupRef{web}}})
+			change(statechange.Edit{CreateVM: &statechange.CreateVM{Name: vm, Host: target, Groups: []model.GroupRef{web}}})
 		case kind == 5:
-			change(state.Edit{DeleteVM: &state.VMRef{Name: vm}})
+			change(statechange.Edit{DeleteVM: &model.VMRef{Name: vm}})
 		case kind == 6 && i%4 == 0:
-			run(state.Command{DrainHost: &state.DrainHost{Host: target}})
+			run(apply.Command{DrainHost: &apply.DrainHost{Host: target}})
 		case kind == 7 && i%2 == 0:
-			run(state.Command{DeclareHostOff: host})
+			run(apply.Command{DeclareHostOff: host})
 		case kind == 8 && i%4 == 0:
-			run(state.Command{RevokeHost: host})
+			run(apply.Command{RevokeHost: host})
 		case kind == 9 && i%8 == 0:
-			run(state.Command{Restore: &state.Restore{Epoch: id.Epoch(i + 2)}})
+			run(apply.Command{Restore: &apply.Restore{Epoch: id.Epoch(i + 2)}})
 		case kind > 11:
 			rule := policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: uint16(i), Hi: uint16(i)}
-			change(state.Edit{AddRule: &state.AddRule{Group: web, Rule: state.RuleSpec{Rule: rule}}})
+			change(statechange.Edit{AddRule: &statechange.AddRule{Group: web, Rule: model.RuleSpec{Rule: rule}}})
 		default:
-			run(state.Command{RemoveHost: host})
+			run(apply.Command{RemoveHost: host})
 		}
 	}
 	return log
 }
 
 // leadAfter returns the state that a log gives, and what a replica that has applied it then proposes as leader.
-func leadAfter(t *testing.T, log [][]byte, batchSize int, throughSnapshots bool) (stored []byte, proposed []*state.Command) {
+func leadAfter(t *testing.T, log [][]byte, batchSize int, throughSnapshots bool) (stored []byte, proposed []*apply.Command) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -119,10 +124,10 @@ func TestApplyingIsIndependentOfBatching(t *testing.T) {
 func TestAHostThatIsDeclaredOffAndRemovedInOneBatchIsDated(t *testing.T) {
 	s := upgraded(t)
 	s.run(timing.Renew)
-	s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: "spare", Key: [32]byte{9}, Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}})
-	host := &state.HostCommand{Host: s.results[0].Host}
+	s.apply(&apply.Command{Actor: s.operator(), EnrolHost: &apply.EnrolHost{Name: "spare", Key: [32]byte{9}, Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}}})
+	host := &apply.HostCommand{Host: s.results[0].Host}
 	s.now = s.now.Add(time.Minute)
-	off, remove := state.Command{Actor: s.operator(), DeclareHostOff: host}, state.Command{Actor: s.operator(), RemoveHost: host}
+	off, remove := apply.Command{Actor: s.operator(), DeclareHostOff: host}, apply.Command{Actor: s.operator(), RemoveHost: host}
 	if _, err := s.Apply(s.now, [][]byte{off.Encode(), remove.Encode()}); err != nil || s.state.Ledger().Host(host.Host) != nil {
 		t.Fatal("the host was not removed:", err)
 	}

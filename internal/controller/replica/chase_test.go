@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -23,7 +25,7 @@ func TestAHostThatAnotherReplicaHasReachedIsTriedDirectlyAgain(t *testing.T) {
 	}
 	// change is acknowledged by all the others.
 	change := func(pool policy.Addr) id.Version {
-		v := s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: pool, Bits: 24}}}).Version
+		v := s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: pool, Bits: 24}}}).Version
 		for _, host := range s.up {
 			if host != silent {
 				l.hearHeads(s.now, []knownHead{{host, 77, v}})
@@ -54,14 +56,14 @@ func TestAHostThatAnotherReplicaHasReachedIsTriedDirectlyAgain(t *testing.T) {
 func TestASilentRackIsOnlyAskedUntilItAnswers(t *testing.T) {
 	const hosts, rules = 40, 30
 	s := rackedIn(t, Config{SmallTenant: 1}, 1, hosts)
-	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	s.run(timing.Retry)
-	tenant := s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: "wide"}}).Tenant
-	change := func(e state.Edit) {
-		s.apply(&state.Command{Actor: s.operator(), Change: &state.Change{Tenant: tenant, Edits: []state.Edit{e}}})
+	tenant := s.apply(&apply.Command{Actor: s.operator(), CreateTenant: &apply.CreateTenant{Name: "wide"}}).Tenant
+	change := func(e statechange.Edit) {
+		s.apply(&apply.Command{Actor: s.operator(), Change: &statechange.Change{Tenant: tenant, Edits: []statechange.Edit{e}}})
 	}
 	for _, host := range s.up {
-		change(state.Edit{CreateVM: &state.CreateVM{Host: host}})
+		change(statechange.Edit{CreateVM: &statechange.CreateVM{Host: host}})
 	}
 	s.run(timing.Renew)
 	l, head := s.lanes[0], s.state.Ledger().Version()
@@ -77,12 +79,12 @@ func TestASilentRackIsOnlyAskedUntilItAnswers(t *testing.T) {
 	}
 	sent := 0
 	for beat := range int(timing.Fence / timing.Beat) {
-		set := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
+		set := &statechange.SetRules{Group: model.GroupRef{Name: model.DefaultGroupName}}
 		for i := range rules {
 			port := uint16(1 + i + beat%2*rules)
-			set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port, Hi: port}})
+			set.Rules = append(set.Rules, model.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port, Hi: port}})
 		}
-		change(state.Edit{SetRules: set})
+		change(statechange.Edit{SetRules: set})
 		sent += turn()
 		if beat == int(timing.Renew/timing.Beat) {
 			sent = 0 // until now they may only have lost datagrams

@@ -7,6 +7,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -37,7 +40,7 @@ type heldRun struct {
 	version  id.Version
 	editions []*edition
 	results  []Applied
-	samples  []*state.State
+	samples  []*store.View
 }
 
 // spareRuns is enough for a replica that keeps up.
@@ -117,7 +120,7 @@ func (r *Replica) Diverge(why string) *Divergence {
 }
 
 // tellAdvanced follows each command.
-func (r *Replica) tellAdvanced(c *state.Command, result *state.Result) {
+func (r *Replica) tellAdvanced(c *apply.Command, result *model.Result) {
 	if r.cfg.Advanced == nil || c.Rollout == nil {
 		return
 	}
@@ -138,7 +141,7 @@ func (r *Replica) noteResults() {
 const SampleEvery = 10 * time.Second
 
 // sample follows each command. The log's own dates pick the versions, so that takes no command and no message.
-func (r *Replica) sample(at state.Time, run *heldRun) {
+func (r *Replica) sample(at model.Time, run *heldRun) {
 	if r.cfg.Sample == nil || at == 0 {
 		return
 	}

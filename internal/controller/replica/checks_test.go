@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -19,12 +21,12 @@ import (
 func newChecked(t *testing.T, rules revision.Number) *sole {
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
 	s.Replica = New(s.now, Config{Self: 1, Salt: 1})
-	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: rules}})
+	s.apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: rules}})
 	return s
 }
 
 // hold runs commands, releases none, and returns the check after the last.
-func (s *sole) hold(commands ...*state.Command) core.Check {
+func (s *sole) hold(commands ...*apply.Command) core.Check {
 	for _, c := range commands {
 		if err := s.Run(s.now, [][]byte{c.Encode()}); err != nil {
 			s.t.Fatal(err)
@@ -34,8 +36,8 @@ func (s *sole) hold(commands ...*state.Command) core.Check {
 	return own[len(own)-1]
 }
 
-func (s *sole) createTenant(name string) *state.Command {
-	return &state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: name}}
+func (s *sole) createTenant(name string) *apply.Command {
+	return &apply.Command{Actor: s.operator(), CreateTenant: &apply.CreateTenant{Name: name}}
 }
 
 func TestEveryOutcomeOfACommandHasItsOwnCheck(t *testing.T) {
@@ -52,11 +54,11 @@ func TestEveryOutcomeOfACommandHasItsOwnCheck(t *testing.T) {
 
 func TestNothingIsShownBeforeItsRelease(t *testing.T) {
 	s := newChecked(t, revision.Current)
-	host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: "h", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
-	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
-	s.apply(&state.Command{DiskReports: []state.DiskReport{{Host: host, Status: vm.DiskStatus{ID: 9, Condition: vm.DiskPresent, Stray: true}}}})
+	host := s.apply(&apply.Command{Actor: s.operator(), EnrolHost: &apply.EnrolHost{Name: "h", Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+	s.apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
+	s.apply(&apply.Command{DiskReports: []model.DiskReport{{Host: host, Status: vm.DiskStatus{ID: 9, Condition: vm.DiskPresent, Stray: true}}}})
 	before := s.State().Ledger().Version()
-	s.hold(&state.Command{Actor: s.operator(), DeleteDisk: &state.DeleteDisk{Disk: 9}}, s.createTenant("a"))
+	s.hold(&apply.Command{Actor: s.operator(), DeleteDisk: &apply.DeleteDisk{Disk: 9}}, s.createTenant("a"))
 	key, _ := s.LinkKey(host)
 	deleting := func(d vm.DiskSpec) bool { return d.State == vm.DiskDeleting }
 	for v := before; v <= before+2; v++ {
@@ -92,7 +94,7 @@ func TestASnapshotReplacesWhatWasHeld(t *testing.T) {
 
 func TestReplicasThatPartedBeforeAnUpgradeFindOut(t *testing.T) {
 	one, other := newChecked(t, revision.Release050), newChecked(t, revision.Release050)
-	upgrade := &state.Command{Revision: revision.Current}
+	upgrade := &apply.Command{Revision: revision.Current}
 	if one.hold(one.createTenant("a"), upgrade) == other.hold(other.createTenant("b"), upgrade) {
 		t.Error("two states have one hash")
 	}
@@ -101,7 +103,7 @@ func TestReplicasThatPartedBeforeAnUpgradeFindOut(t *testing.T) {
 func TestHostsLoadTheirTablesAgainAfterADoubtOrAnUpgrade(t *testing.T) {
 	f := newFloods(t)
 	head := f.State().Ledger().Version()
-	doubt := &state.Command{Rollout: &rollout.Command{Doubted: head}}
+	doubt := &apply.Command{Rollout: &rollout.Command{Doubted: head}}
 	reloadAt := f.apply(doubt).Version
 	f.apply(doubt)
 	if !f.ask(wire.Pull{Epoch: 1, Head: head}).Reset || f.newest.Load().directory.base <= head {
@@ -111,7 +113,7 @@ func TestHostsLoadTheirTablesAgainAfterADoubtOrAnUpgrade(t *testing.T) {
 		t.Error("one doubt has a host load twice")
 	}
 	s := newChecked(t, revision.Release050)
-	if upgrade := s.apply(&state.Command{Revision: revision.Current}); s.State().Ledger().ReloadAt() != upgrade.Version {
+	if upgrade := s.apply(&apply.Command{Revision: revision.Current}); s.State().Ledger().ReloadAt() != upgrade.Version {
 		t.Error("hosts keep their tables through an upgrade")
 	}
 }
@@ -120,12 +122,12 @@ func TestReplicasSampleTheSameStatesHoweverTheyBatch(t *testing.T) {
 	const commands, apart = 100, 10
 	sampled := func(batch int) (samples []core.Check) {
 		s := newChecked(t, revision.Current)
-		var states []*state.State
-		s.cfg.Sample = func(st *state.State) { states = append(states, st) }
+		var states []*store.View
+		s.cfg.Sample = func(st *store.View) { states = append(states, st) }
 		var log [][]byte
 		for i := range commands {
-			at := state.TimeOf(time.Unix(2e9, 0).Add(time.Duration(i) * SampleEvery / apart))
-			log = append(log, (&state.Command{At: at, Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: fmt.Sprint("t", i)}}).Encode())
+			at := model.TimeOf(time.Unix(2e9, 0).Add(time.Duration(i) * SampleEvery / apart))
+			log = append(log, (&apply.Command{At: at, Actor: s.operator(), CreateTenant: &apply.CreateTenant{Name: fmt.Sprint("t", i)}}).Encode())
 		}
 		for some := range slices.Chunk(log, batch) {
 			if _, err := s.Apply(s.now, some); err != nil {

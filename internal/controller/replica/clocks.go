@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/clock"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -23,7 +24,7 @@ type hostClock struct {
 }
 
 // read notes the witnesses' clocks. Other hosts' are of use only while the cluster's clock is stopped.
-func (c *hostClocks) read(now time.Time, s *state.State, requests []request) {
+func (c *hostClocks) read(now time.Time, s *store.View, requests []request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.heard == nil {
@@ -40,7 +41,7 @@ func (c *hostClocks) read(now time.Time, s *state.State, requests []request) {
 			room *= 2
 		}
 		if stopped && len(c.heard) < room || panel.Has(q.host) {
-			c.heard[q.host] = hostClock{clock.HostReading{Host: q.host, Wall: state.Date(q.Wall), Time: state.Time(q.Time)}, now}
+			c.heard[q.host] = hostClock{clock.HostReading{Host: q.host, Wall: model.Date(q.Wall), Time: model.Time(q.Time)}, now}
 		}
 	}
 }

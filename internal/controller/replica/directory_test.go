@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -51,8 +53,8 @@ func TestHostsAreToldOnlyWhatHasChangedOfAnother(t *testing.T) {
 func TestAHostInTheMiddleOfARunHearsOfTheRest(t *testing.T) {
 	home, away := policy.Endpoint{Addr: 11<<24 + 1, Port: 1}, policy.Endpoint{Addr: 11<<24 + 2, Port: 1}
 	truth, log := state.New(), [][]byte(nil)
-	var operator state.TokenID
-	run := func(c state.Command) state.Result {
+	var operator model.TokenID
+	run := func(c apply.Command) model.Result {
 		c.Actor = operator
 		log = append(log, c.Encode())
 		result := truth.Apply(&c)
@@ -61,16 +63,16 @@ func TestAHostInTheMiddleOfARunHearsOfTheRest(t *testing.T) {
 		}
 		return result
 	}
-	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	host := run(state.Command{EnrolHost: &state.EnrolHost{Name: "roamer", Key: [32]byte{1}, Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+	operator = run(apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	host := run(apply.Command{EnrolHost: &apply.EnrolHost{Name: "roamer", Key: [32]byte{1}, Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
 
 	// held is the host's entry as another host has it at each head.
 	held, first := map[id.Version]wire.Entry{}, truth.Ledger().Version()+1
 	for i, at := range []policy.Endpoint{home, home, away, home} {
 		join := &rollout.Join{Host: host, Token: id.Token(i + 1), After: truth.Ledger().Host(host).Latest, Lease: timing.Lease, Tunnel: at, Witness: at}
-		joined := run(state.Command{Rollout: &rollout.Command{Join: join}}).Version
+		joined := run(apply.Command{Rollout: &rollout.Command{Join: join}}).Version
 		session, route := id.Session(joined), truth.Ledger().Host(host).Route()
-		fenced := run(state.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: host, Session: session}}}}).Version
+		fenced := run(apply.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: host, Session: session}}}}).Version
 		held[joined], held[fenced] = wire.Entry{Route: route, Unfenced: session}, wire.Entry{Route: route, Unfenced: session + 1}
 	}
 	last := truth.Ledger().Version()

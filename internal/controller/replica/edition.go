@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -21,7 +21,7 @@ type edition struct {
 
 // standing is all that hosts are told, as of one version.
 type standing struct {
-	state   *state.State // frozen
+	state   *store.View // frozen
 	version id.Version
 	epoch   id.Epoch // zero until the ledger serves hosts
 	// began is when the latest fresh edition was published, and so no earlier than any restore.

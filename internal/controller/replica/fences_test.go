@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -16,7 +16,7 @@ func TestAWitnessAcknowledgesNoFenceWithAnotherLogsVersions(t *testing.T) {
 	behind := false
 	s := rackedIn(t, Config{Behind: func(id.Host) { behind = true }}, 1, 1)
 	ack := &wire.Ack{Token: 77, Head: s.state.Ledger().Version(), Start: s.state.Ledger().Starts().Latest()}
-	ack.Vouches = &wire.Vouches{Head: s.apply(&state.Command{Rollout: &rollout.Command{Start: 2}}).Version}
+	ack.Vouches = &wire.Vouches{Head: s.apply(&apply.Command{Rollout: &rollout.Command{Start: 2}}).Version}
 	s.hearFrom(s.up[0], ack)
 	if told := s.Step(func() time.Time { return s.now }, 2, 1).ToLeader; told != nil || !behind {
 		t.Errorf("its word counts: the leader is told %x, and whether the replica is behind is %v", told, behind)
@@ -28,14 +28,14 @@ func TestTheFencesOfALargeZoneGoOnlyToHostsThatNeedThem(t *testing.T) {
 	s := rackedIn(t, Config{Lanes: 1}, zone/40+1, 40)
 	ledger, lane := s.state.Ledger(), s.lanes[0]
 	witness, mover, ordinary := s.up[zone], s.up[zone+1], s.up[zone+2]
-	s.apply(&state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Replaces: ledger.Panel().ID, Seats: []rollout.Seat{{Host: witness}}}}})
+	s.apply(&apply.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Replaces: ledger.Panel().ID, Seats: []rollout.Seat{{Host: witness}}}}})
 	from := ledger.Version()
 	fence := func(hosts []id.Host) {
 		fence := new(rollout.Command)
 		for _, host := range hosts {
 			fence.Fences = append(fence.Fences, rollout.SessionRef{Host: host, Session: ledger.Host(host).Latest})
 		}
-		s.apply(&state.Command{Rollout: fence})
+		s.apply(&apply.Command{Rollout: fence})
 	}
 	expect := func(who string, host id.Host, limit, entries int, skips bool) {
 		t.Helper()
@@ -54,7 +54,7 @@ func TestTheFencesOfALargeZoneGoOnlyToHostsThatNeedThem(t *testing.T) {
 
 	fence(s.up[10:zone])
 	away := policy.Endpoint{Addr: 12 << 24, Port: 1}
-	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: mover, Token: 77, After: ledger.Host(mover).Latest, Tunnel: away, Witness: away}}})
+	s.apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: mover, Token: 77, After: ledger.Host(mover).Latest, Tunnel: away, Witness: away}}})
 	expect("after a zone's, a host", ordinary, limit, 1, true)
 	expect("a witness", witness, wire.MaxUpdate, zone+1, false)
 	expect("a host that has joined since", mover, wire.MaxUpdate, zone+1, false)

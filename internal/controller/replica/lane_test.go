@@ -8,7 +8,9 @@ import (
 	"time"
 	"weak"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -26,13 +28,13 @@ func rackedIn(t testing.TB, cfg Config, racks, hostsEach int) *sole {
 	cfg.Self, cfg.Salt = 1, 1
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
 	s.Replica = New(s.now, cfg)
-	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
-	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
+	s.apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}})
+	s.apply(&apply.Command{Rollout: &rollout.Command{Start: 1}})
 	for i := range racks * hostsEach {
 		name, at := fmt.Sprint("host-", i), policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
-		enrol := &state.EnrolHost{Name: name, Rack: fmt.Sprint("rack-", i/hostsEach), Key: state.HashToken(name), Capacity: state.Size{CPUs: 128, MemoryMiB: 1 << 20}}
-		host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: enrol}).Host
-		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 77, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		enrol := &apply.EnrolHost{Name: name, Rack: fmt.Sprint("rack-", i/hostsEach), Key: model.HashToken(name), Capacity: model.Size{CPUs: 128, MemoryMiB: 1 << 20}}
+		host := s.apply(&apply.Command{Actor: s.operator(), EnrolHost: enrol}).Host
+		s.apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 77, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 		s.up = append(s.up, host)
 	}
 	s.run(timing.Renew)
@@ -49,7 +51,7 @@ func (s *sole) headOf(host id.Host) id.Version {
 
 func TestALaneTalliesOnlyTheSessionsOwnFilter(t *testing.T) {
 	s := racked(t, 2, 2)
-	host, v := s.up[3], s.apply(&state.Command{Rollout: new(rollout.Command)}).Version
+	host, v := s.up[3], s.apply(&apply.Command{Rollout: new(rollout.Command)}).Version
 	s.hearFrom(host, &wire.Ack{Token: 78, Head: v, Leased: true})
 	s.step()
 	if s.headOf(host) == v {
@@ -65,7 +67,7 @@ func TestALaneTalliesOnlyTheSessionsOwnFilter(t *testing.T) {
 func TestCommandsApplyWhileStepAndTheLanesAreBusy(t *testing.T) {
 	s := racked(t, 2, 2)
 	var v id.Version
-	s.track(func() { v = s.apply(&state.Command{Rollout: new(rollout.Command)}).Version })
+	s.track(func() { v = s.apply(&apply.Command{Rollout: new(rollout.Command)}).Version })
 	for _, l := range s.lanes {
 		behind := l.edition.version < v
 		l.Turn(s.now, new(Outbox))
@@ -87,7 +89,7 @@ func TestALostBundleIsRepeatedThroughAnotherRelayAndThenToEachHost(t *testing.T)
 		s.now = s.now.Add(timing.MinChase)
 		return out.Seal()
 	}
-	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	first, second, third := turn(), turn(), turn()
 	if len(first) != 1 || len(second) != 1 || first[0].Addr == second[0].Addr || len(third) != hosts {
 		t.Errorf("the round took %d datagrams, and its chases %d and %d", len(first), len(second), len(third))
@@ -101,7 +103,7 @@ func TestAHostThatIsOnlyALittleSlowIsNoRelay(t *testing.T) {
 		s.now = s.now.Add(timing.MinChase / 50)
 		s.hearFrom(host, &wire.Ack{Token: 77, Head: v, Stamp: sent, Leased: true})
 	}
-	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	out := new(Outbox)
 	s.lanes[0].Turn(s.now, out)
 	if quickest := s.state.Ledger().Host(s.up[39]).Tunnel; len(out.bundles) != 1 || out.bundles[0].relay.addr != quickest {
@@ -118,7 +120,7 @@ func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
 			s.hearFrom(host, &wire.Ack{Token: 77, Head: s.lanes[0].rounds.links[s.lanes[0].slots.Get(host)].sent, Leased: true})
 		}
 		s.now = s.now.Add(timing.Step)
-		s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: policy.Addr(10<<24 + i<<8), Bits: 24}}})
+		s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: policy.Addr(10<<24 + i<<8), Bits: 24}}})
 		var wait time.Duration
 		for out := new(Outbox); wait == 0; racks[i] += len(out.bundles) {
 			wait = s.lanes[0].Turn(s.now, out)
@@ -136,16 +138,16 @@ func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
 // leaveSomePacketsBehind makes that many changes for the first host, and returns the version before them.
 func (s *sole) leaveSomePacketsBehind() id.Version {
 	host := s.up[0]
-	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	s.run(timing.Retry)
-	tenant := s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant
-	change := func(e state.Edit) id.Version {
-		return s.apply(&state.Command{Actor: s.operator(), Change: &state.Change{Tenant: tenant, Edits: []state.Edit{e}}}).Version
+	tenant := s.apply(&apply.Command{Actor: s.operator(), CreateTenant: &apply.CreateTenant{Name: "acme"}}).Tenant
+	change := func(e statechange.Edit) id.Version {
+		return s.apply(&apply.Command{Actor: s.operator(), Change: &statechange.Change{Tenant: tenant, Edits: []statechange.Edit{e}}}).Version
 	}
-	head := change(state.Edit{CreateVM: &state.CreateVM{Host: host}})
+	head := change(statechange.Edit{CreateVM: &statechange.CreateVM{Host: host}})
 	for port := range uint16(150) {
 		rule := policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}
-		change(state.Edit{AddRule: &state.AddRule{Group: state.GroupRef{Name: state.DefaultGroupName}, Rule: state.RuleSpec{Rule: rule}}})
+		change(statechange.Edit{AddRule: &statechange.AddRule{Group: model.GroupRef{Name: model.DefaultGroupName}, Rule: model.RuleSpec{Rule: rule}}})
 	}
 	return head
 }
@@ -195,7 +197,7 @@ func TestAPromptUpdateOfSomePacketsWaitsForNoRoundWhileTheLaneCanAffordIt(t *tes
 
 func TestALaneTalliesNoHostThatIsLoading(t *testing.T) {
 	s := racked(t, 1, 1)
-	v := s.apply(&state.Command{Rollout: new(rollout.Command)}).Version
+	v := s.apply(&apply.Command{Rollout: new(rollout.Command)}).Version
 	for _, loading := range [][]id.Tenant{{5}, nil} {
 		s.hearFrom(s.up[0], &wire.Ack{Token: 77, Head: v, Leased: true, Loading: loading})
 		s.step()
@@ -232,8 +234,8 @@ func TestALaneKeepsNoOutdatedLogForAHostThatWasOnceBehind(t *testing.T) {
 	}
 	// From now on it lacks one tenant's at most.
 	for _, s := range []*sender{f.loud, f.quiet} {
-		none := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
-		f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: s.tenant, Edits: []state.Edit{{SetRules: none}}}})
+		none := &statechange.SetRules{Group: model.GroupRef{Name: model.DefaultGroupName}}
+		f.apply(&apply.Command{Actor: f.operator(), Change: &statechange.Change{Tenant: s.tenant, Edits: []statechange.Edit{{SetRules: none}}}})
 		f.run(timing.Renew)
 	}
 	runtime.GC()

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -15,10 +17,10 @@ import (
 
 // proposals are what hosts have asked to have logged. A host asks again for whatever does not get there.
 type proposals struct {
-	commands  []state.Command
-	reports   []state.VMReport
-	disks     []state.DiskReport
-	snapshots []state.SnapshotReport
+	commands  []apply.Command
+	reports   []model.VMReport
+	disks     []model.DiskReport
+	snapshots []model.SnapshotReport
 	recaps    recaps
 	// booted counts, since a time, the joins of new filters that other hosts are told of.
 	booted int
@@ -34,7 +36,7 @@ const (
 )
 
 // consider reads the state alone. boots is how many new filters this replica may take in a timing.Retry.
-func (p *proposals) consider(now time.Time, s *state.State, q *request, boots int) {
+func (p *proposals) consider(now time.Time, s *store.View, q *request, boots int) {
 	h := s.Ledger().Host(q.host)
 	if record, _ := s.Host(q.host); h == nil || record.Revoked {
 		return
@@ -42,30 +44,30 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	// A refused join is logged once, so that status can name its cause.
 	refused := q.Join != nil && (h.Misplaced == q.Join.Tunnel.Addr || h.Misplaced == q.Join.NAT) && s.Ledger().Misplaces(h, h.Misplaced)
 	if q.Join != nil && !refused && q.Join.After == h.Latest && (q.token == h.Token || isUntold(h, q.Join) || p.admitsBoot(now, s.Ledger(), h, boots)) {
-		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
+		p.commands = append(p.commands, apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{
 			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, NAT: q.Join.NAT, Witness: q.Addr, KeptFloating: q.Join.KeptFloating,
 		}}})
 		q.joining = true
 	}
 	if h.Session(q.Returns, q.token) != nil {
-		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Return: &rollout.Return{Host: h.ID, Session: q.Returns, Token: q.token}}})
+		p.commands = append(p.commands, apply.Command{Rollout: &rollout.Command{Return: &rollout.Return{Host: h.ID, Session: q.Returns, Token: q.token}}})
 	}
 	if live := h.Live(); live == nil || live.ID != q.Session {
 		return
 	}
-	sent := state.Sent{Session: q.Session, At: q.ID.At}
-	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Sheltered: q.Sheltered, Page: q.Page, Resolvers: q.Resolvers, Faults: q.Faults, Sent: sent}
-	note.CertificateEnds = state.DateOf(time.Unix(q.CertificateEnds, 0))
+	sent := model.Sent{Session: q.Session, At: q.ID.At}
+	note := &model.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Sheltered: q.Sheltered, Page: q.Page, Resolvers: q.Resolvers, Faults: q.Faults, Sent: sent}
+	note.CertificateEnds = model.DateOf(time.Unix(q.CertificateEnds, 0))
 	// Word that the host is cut off moves the VMs that it has not reported.
 	if (!q.CutOff || !q.Unreported) && s.NoteChanges(note) {
-		p.commands = append(p.commands, state.Command{Note: note})
+		p.commands = append(p.commands, apply.Command{Note: note})
 	}
 }
 
 // considerReport takes what is news in a report. The host repeats a recap that finds no room.
-func (p *proposals) considerReport(now time.Time, s *state.State, r *hostReport) {
-	runtime.KeepAlive(state.PrefetchVMs(s, r.VMs, func(status *vm.Status) id.VM { return status.ID }))
-	var recap []state.VMReport
+func (p *proposals) considerReport(now time.Time, s *store.View, r *hostReport) {
+	runtime.KeepAlive(store.PrefetchVMs(s, r.VMs, func(status *vm.Status) id.VM { return status.ID }))
+	var recap []model.VMReport
 	for _, status := range r.VMs {
 		switch report := r.ofVM(status); {
 		case !s.ReportChanges(report):
@@ -95,9 +97,9 @@ func isUntold(h *rollout.Host, j *wire.Join) bool {
 	return h.Live() == nil && h.Tunnel == j.Tunnel && (h.NAT == j.NAT || h.NAT == 0 && j.NAT == j.Tunnel.Addr)
 }
 
-func (p *proposals) considerResignation(s *state.State, r *rollout.Resignation) {
+func (p *proposals) considerResignation(s *store.View, r *rollout.Resignation) {
 	if s.Ledger().Vacates(r) {
-		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Resignation: r}})
+		p.commands = append(p.commands, apply.Command{Rollout: &rollout.Command{Resignation: r}})
 	}
 }
 
@@ -114,17 +116,17 @@ func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout
 	return p.booted <= boots || ledger.Seated(h.ID)
 }
 
-func (p *proposals) take() []state.Command {
+func (p *proposals) take() []apply.Command {
 	// Reports go first, so that no VM which runs is moved off a host that is cut off.
-	var commands []state.Command
+	var commands []apply.Command
 	for reports := range slices.Chunk(p.disks, reportsPerCommand) {
-		commands = append(commands, state.Command{DiskReports: reports})
+		commands = append(commands, apply.Command{DiskReports: reports})
 	}
 	for reports := range slices.Chunk(p.reports, reportsPerCommand) {
-		commands = append(commands, state.Command{Reports: reports})
+		commands = append(commands, apply.Command{Reports: reports})
 	}
 	for reports := range slices.Chunk(p.snapshots, reportsPerCommand) {
-		commands = append(commands, state.Command{SnapshotReports: reports})
+		commands = append(commands, apply.Command{SnapshotReports: reports})
 	}
 	commands = append(commands, p.commands...)
 	p.commands, p.reports, p.disks, p.snapshots = nil, nil, nil, nil

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -39,7 +41,7 @@ type publisher struct {
 }
 
 // begin returns a fresh edition.
-func (p *publisher) begin(now time.Time, frozen *state.State) *edition {
+func (p *publisher) begin(now time.Time, frozen *store.View) *edition {
 	ledger := frozen.Ledger()
 	s := standing{
 		state: frozen, began: now, started: p.draft != nil && p.draft.started, epochKey: wire.EpochKey(ledger.Secret(), ledger.Epoch()),
@@ -70,7 +72,7 @@ type deeds struct {
 }
 
 // deedsFor has room for what most commands do.
-func deedsFor(commands []*state.Command) deeds {
+func deedsFor(commands []*apply.Command) deeds {
 	edits := len(commands)
 	for _, c := range commands {
 		if c.Rollout != nil {
@@ -80,7 +82,7 @@ func deedsFor(commands []*state.Command) deeds {
 	return deeds{events: rollout.Events{Edits: make([]rollout.Edit, 0, edits), Barriers: make([]rollout.Barrier, 0, edits)}}
 }
 
-func (d *deeds) add(c *state.Command, result *state.Result, events *rollout.Events) {
+func (d *deeds) add(c *apply.Command, result *model.Result, events *rollout.Events) {
 	d.events.Add(events)
 	d.reassigned = append(d.reassigned, result.Reassigned...)
 	for _, part := range result.Amended {
@@ -98,7 +100,7 @@ func (d *deeds) add(c *state.Command, result *state.Result, events *rollout.Even
 }
 
 // continueWith returns the edition of a run of commands.
-func (p *publisher) continueWith(now time.Time, frozen *state.State, did *deeds) *edition {
+func (p *publisher) continueWith(now time.Time, frozen *store.View, did *deeds) *edition {
 	e := &edition{standing: p.draft.standing, news: news{at: now, events: did.events, reporters: slices.Compact(did.reporting)}}
 	ledger, events := frozen.Ledger(), &e.events
 	p.open(e, frozen)
@@ -140,7 +142,7 @@ func (p *publisher) continueWith(now time.Time, frozen *state.State, did *deeds)
 }
 
 // open makes an edition the draft, and brings what all hosts share up to a state.
-func (p *publisher) open(e *edition, frozen *state.State) {
+func (p *publisher) open(e *edition, frozen *store.View) {
 	p.draft, p.gen = e, cow.Next()
 	ledger := frozen.Ledger()
 	if addrs := frozen.HostsAddrs(e.commonAt); addrs != nil {

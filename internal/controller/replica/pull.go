@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -28,7 +28,7 @@ func (r *Replica) Keys(host id.Host, enrolled [32]byte) (wire.EpochKeys, error) 
 	return wire.EpochKeys{Epoch: s.Ledger().Epoch(), Keys: wire.Keys{Link: root.ForHost(host, enrolled), Witness: root.ForWitness(host)}}, nil
 }
 
-func admit(s *state.State, host id.Host, enrolled [32]byte) error {
+func admit(s *store.View, host id.Host, enrolled [32]byte) error {
 	record, _ := s.Host(host)
 	switch {
 	case !s.Ledger().Serves():
@@ -44,7 +44,7 @@ func admit(s *state.State, host id.Host, enrolled [32]byte) error {
 // LinkKey returns the key of a host's datagrams. It takes no lock.
 func (r *Replica) LinkKey(host id.Host) (wire.Key, error) { return linkKey(r.State(), host) }
 
-func linkKey(s *state.State, host id.Host) (wire.Key, error) {
+func linkKey(s *store.View, host id.Host) (wire.Key, error) {
 	record, _ := s.Host(host)
 	return wire.EpochKey(s.Ledger().Secret(), s.Ledger().Epoch()).ForHost(host, record.Key), admit(s, host, record.Key)
 }

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -112,19 +114,19 @@ func TestAResetTellsOfADetachment(t *testing.T) {
 		f := newFloods(t)
 		f.up = append(f.up, f.slow)
 		a := policy.Addr(12<<24 + 1)
-		f.apply(&state.Command{Actor: f.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: a, Bits: 32}, Floating: true}})
+		f.apply(&apply.Command{Actor: f.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: a, Bits: 32}, Floating: true}})
 		f.run(timing.Renew)
-		change := func(e state.Edit) {
-			f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: f.quiet.tenant, Edits: []state.Edit{e}}})
+		change := func(e statechange.Edit) {
+			f.apply(&apply.Command{Actor: f.operator(), Change: &statechange.Change{Tenant: f.quiet.tenant, Edits: []statechange.Edit{e}}})
 			f.run(timing.Renew)
 		}
-		change(state.Edit{CreateVM: &state.CreateVM{Name: "a", Host: f.slow}})
-		v := state.VMRef{Name: "a"}
-		change(state.Edit{Take: &state.Take{VM: &v}})
+		change(statechange.Edit{CreateVM: &statechange.CreateVM{Name: "a", Host: f.slow}})
+		v := model.VMRef{Name: "a"}
+		change(statechange.Edit{Take: &statechange.Take{VM: &v}})
 		head := f.state.Ledger().Version()
 		if detaches {
-			change(state.Edit{Detach: &a})
-			change(state.Edit{Attach: &state.Attach{Addr: a, VM: v}})
+			change(statechange.Edit{Detach: &a})
+			change(statechange.Edit{Attach: &statechange.Attach{Addr: a, VM: v}})
 		}
 		for what, p := range map[string]wire.Pull{"a reset": {}, "a load": {Epoch: 1, Head: head, Tenants: policy.Lags{{Tenant: f.quiet.tenant}}}} {
 			if at := f.ask(p).Attached[a]; at == 0 || at > head != detaches {
@@ -139,13 +141,13 @@ func TestResetsKeepToOneSnapshotWhileLoadsGetNewerOnes(t *testing.T) {
 	f.up = append(f.up, f.slow)
 	addGroups := func(n int) {
 		for range n {
-			group := state.GroupRef{Name: fmt.Sprint("group-", f.state.Ledger().Version())}
-			set := &state.SetRules{Group: group}
+			group := model.GroupRef{Name: fmt.Sprint("group-", f.state.Ledger().Version())}
+			set := &statechange.SetRules{Group: group}
 			for port := range uint16(200) {
-				set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port + 1, Hi: port + 1}})
+				set.Rules = append(set.Rules, model.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port + 1, Hi: port + 1}})
 			}
-			edits := []state.Edit{{CreateGroup: &state.CreateGroup{Name: group.Name}}, {SetRules: set}}
-			f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: f.loud.tenant, Edits: edits}})
+			edits := []statechange.Edit{{CreateGroup: &statechange.CreateGroup{Name: group.Name}}, {SetRules: set}}
+			f.apply(&apply.Command{Actor: f.operator(), Change: &statechange.Change{Tenant: f.loud.tenant, Edits: edits}})
 		}
 		f.run(timing.Retry)
 	}

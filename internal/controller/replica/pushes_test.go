@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 func TestASlowLinkIsSentFewUpdatesHoweverOftenItIsWoken(t *testing.T) {
 	s := rackedIn(t, Config{}, 1, 8)
-	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	l, sent := s.lanes[0], map[time.Duration]bool{}
 	l.Turn(s.now, new(Outbox))
 	slot, _ := l.slots.Of(s.up[0])

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -32,7 +34,7 @@ func playRack(t *testing.T, service time.Duration, lost func(bundle int) bool) (
 				s.Receive(Datagram{Data: a.datagram})
 			}
 		}
-		v := s.apply(&state.Command{Rollout: new(rollout.Command)}).Version
+		v := s.apply(&apply.Command{Rollout: new(rollout.Command)}).Version
 		l.follow(s.now)
 		l.rounds.await(&barrier{hosts: s.state.Ledger().Members(id.Fleet)}, v)
 		out := new(Outbox)
@@ -74,16 +76,16 @@ func TestTheNextRoundRepairsALostBundle(t *testing.T) {
 
 func TestAHostThatIsFarBehindDoesNotCostItsRackTheSharedEdits(t *testing.T) {
 	s := rackedIn(t, Config{MaxUpdate: 200}, 1, 16)
-	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}})
+	s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}})
 	s.run(timing.Retry)
-	quotas := &state.Quotas{VMs: 1000, CPUs: 1 << 20, MemoryMiB: 1 << 30, Groups: 1, Rules: 10, RulesPerGroup: 10, GroupsPerVM: 1, MembersPerGroup: 1000}
-	change := &state.Change{Tenant: s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: "acme", Quotas: quotas}}).Tenant}
+	quotas := &model.Quotas{VMs: 1000, CPUs: 1 << 20, MemoryMiB: 1 << 30, Groups: 1, Rules: 10, RulesPerGroup: 10, GroupsPerVM: 1, MembersPerGroup: 1000}
+	change := &statechange.Change{Tenant: s.apply(&apply.Command{Actor: s.operator(), CreateTenant: &apply.CreateTenant{Name: "acme", Quotas: quotas}}).Tenant}
 	for _, host := range s.up {
-		change.Edits = append(change.Edits, state.Edit{CreateVM: &state.CreateVM{Host: host}})
+		change.Edits = append(change.Edits, statechange.Edit{CreateVM: &statechange.CreateVM{Host: host}})
 	}
 	var versions [8]id.Version
 	for i := range versions {
-		versions[i] = s.apply(&state.Command{Actor: s.operator(), Change: change}).Version
+		versions[i] = s.apply(&apply.Command{Actor: s.operator(), Change: change}).Version
 	}
 	for i, host := range s.up {
 		s.hearFrom(host, &wire.Ack{Token: 77, Head: versions[min(i, 1)*6], Leased: true})

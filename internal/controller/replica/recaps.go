@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -13,7 +14,7 @@ import (
 // a few in the log at a time. A host whose recap finds no room repeats it.
 type recap struct {
 	// last stands for all of its reports.
-	last       state.VMReport
+	last       model.VMReport
 	reports    int
 	proposedAt time.Time
 }
@@ -24,13 +25,13 @@ type recaps []recap
 // recapWindow is how many of their reports fill the room. It is some milliseconds of the applier's time.
 const recapWindow = 400
 
-func isRecap(s *state.State, r state.VMReport) bool {
+func isRecap(s *store.View, r model.VMReport) bool {
 	v := s.FindVM(r.Status.ID)
 	return v != nil && v.Heard.Session != r.Sent.Session && v.Placed < r.Sent.Session.Joined()
 }
 
 // admit reports whether there is room for a recap, and then takes it. One that is not applied within a renewal is taken for lost.
-func (open *recaps) admit(now time.Time, s *state.State, reports []state.VMReport) bool {
+func (open *recaps) admit(now time.Time, s *store.View, reports []model.VMReport) bool {
 	*open = slices.DeleteFunc(*open, func(r recap) bool { return now.Sub(r.proposedAt) > timing.Renew || !s.ReportChanges(r.last) })
 	used := 0
 	for _, r := range *open {

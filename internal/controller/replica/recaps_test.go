@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -18,8 +21,8 @@ import (
 func TestReturningHostsKeepFewReportsInTheLog(t *testing.T) {
 	const hosts, each = 40, 50
 	s, now := state.New(), time.Unix(1e9, 0)
-	var operator state.TokenID
-	run := func(c state.Command) state.Result {
+	var operator model.TokenID
+	run := func(c apply.Command) model.Result {
 		c.Actor = operator
 		result := s.Apply(&c)
 		if result.Err != nil {
@@ -27,28 +30,28 @@ func TestReturningHostsKeepFewReportsInTheLog(t *testing.T) {
 		}
 		return result
 	}
-	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	pool := run(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}}).Version
-	run(state.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: pool, Opened: pool}}}})
-	quotas := state.DefaultQuotas()
+	operator = run(apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	pool := run(apply.Command{AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}}).Version
+	run(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: pool, Opened: pool}}}})
+	quotas := model.DefaultQuotas()
 	quotas.VMs, quotas.CPUs, quotas.MemoryMiB = 1<<30, 1<<30, 1<<30
-	tenant := run(state.Command{CreateTenant: &state.CreateTenant{Name: "acme", Quotas: &quotas}}).Tenant
+	tenant := run(apply.Command{CreateTenant: &apply.CreateTenant{Name: "acme", Quotas: &quotas}}).Tenant
 	create := func(h id.Host) {
-		run(state.Command{Change: &state.Change{Tenant: tenant, Edits: []state.Edit{{CreateVM: &state.CreateVM{Host: h}}}}})
+		run(apply.Command{Change: &statechange.Change{Tenant: tenant, Edits: []statechange.Edit{{CreateVM: &statechange.CreateVM{Host: h}}}}})
 	}
 	var fleet []id.Host
 	for i := range hosts {
-		h := run(state.Command{EnrolHost: &state.EnrolHost{Name: fmt.Sprint("h", i), Key: [32]byte{1, byte(i)}, Capacity: state.Size{CPUs: 1 << 10, MemoryMiB: 1 << 20}}}).Host
+		h := run(apply.Command{EnrolHost: &apply.EnrolHost{Name: fmt.Sprint("h", i), Key: [32]byte{1, byte(i)}, Capacity: model.Size{CPUs: 1 << 10, MemoryMiB: 1 << 20}}}).Host
 		for range each {
 			create(h)
 		}
 		at := policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
-		run(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		run(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 		fleet = append(fleet, h)
 	}
 	var p proposals
 	// renew has every host report all its VMs, and returns the reports that are proposed.
-	renew := func() (reports []state.VMReport) {
+	renew := func() (reports []model.VMReport) {
 		for _, h := range fleet {
 			q := &hostReport{h, wire.Report{Session: s.Ledger().Host(h).Latest}}
 			for _, spec := range s.Assignment(h).Specs {
@@ -73,7 +76,7 @@ func TestReturningHostsKeepFewReportsInTheLog(t *testing.T) {
 		if len(reports) > recapWindow+each {
 			t.Fatalf("%d reports were proposed at once", len(reports))
 		}
-		run(state.Command{Reports: reports})
+		run(apply.Command{Reports: reports})
 		logged += len(reports)
 	}
 	if logged != hosts*each+1 {

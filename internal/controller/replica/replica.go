@@ -15,6 +15,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -41,12 +44,12 @@ type Config struct {
 	// Pulled is given each datagram of a pull, by any lane, and says whether it was under its host's key. relay is the host that passed it on, or zero.
 	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
 	// Present, unless nil, tells the time that goes with each grant.
-	Present func() state.Present
+	Present func() model.Present
 	// Advanced, unless nil, is told of each change that a committed advance seems to confirm, before those results count.
 	// State.Confirms must bear it out.
 	Advanced func(rollout.Advance, id.Version)
 	// Sample, unless nil, is given a frozen state about once in SampleEvery while commands come. All replicas pick the same versions.
-	Sample func(*state.State)
+	Sample func(*store.View)
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
 	MaxUpdate, SmallTenant, RacksPerDeal, EditionsPerTurn int
 	Retain                                                time.Duration
@@ -90,7 +93,7 @@ type Replica struct {
 	state     *state.Live
 	publisher publisher
 	// Apply uses these again, since new memory is never in the cache.
-	commands [applyRun]*state.Command
+	commands [applyRun]*apply.Command
 	results  []Applied
 
 	// These are Step's. Progress and Overview take tracking for short looks.
@@ -149,9 +152,9 @@ func (r *Replica) Trip() time.Duration {
 
 // Applied is a command's result.
 type Applied struct {
-	Request state.RequestID
-	state.Result
-	Cost state.Cost
+	Request model.RequestID
+	model.Result
+	Cost apply.Cost
 	// Bytes is the size of the command.
 	Bytes int
 }
@@ -178,7 +181,7 @@ func (r *Replica) Run(now time.Time, encoded [][]byte) error {
 	for run := range slices.Chunk(encoded, applyRun) {
 		for i, data := range run {
 			if r.commands[i] == nil {
-				r.commands[i] = new(state.Command)
+				r.commands[i] = new(apply.Command)
 			}
 			if err := r.commands[i].Decode(data); err != nil {
 				return err
@@ -188,14 +191,14 @@ func (r *Replica) Run(now time.Time, encoded [][]byte) error {
 			done += r.run(now, r.commands[done:len(run)], run[done:])
 		}
 		for _, c := range r.commands[:len(run)] {
-			*c = state.Command{} // it may hold megabytes
+			*c = apply.Command{} // it may hold megabytes
 		}
 	}
 	return nil
 }
 
 // run returns how many of the commands it has dealt with, which is all unless EndRunAt names one of them.
-func (r *Replica) run(now time.Time, commands []*state.Command, encoded [][]byte) int {
+func (r *Replica) run(now time.Time, commands []*apply.Command, encoded [][]byte) int {
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	if r.Diverged() != nil {
@@ -277,7 +280,7 @@ func (r *Replica) Restore(now time.Time, from io.Reader) error {
 }
 
 // State returns a frozen copy that holds every command that has been released. It takes no lock.
-func (r *Replica) State() *state.State { return r.newest.Load().state }
+func (r *Replica) State() *store.View { return r.newest.Load().state }
 
 // View calls read with the applier's own state, which it must neither modify nor keep. That may hold results which do not count,
 // and commands wait meanwhile, so nothing that serves a client may use it.

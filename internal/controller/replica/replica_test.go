@@ -9,7 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/importer"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -28,7 +29,7 @@ type sole struct {
 	backlog *scheduler.Backlog
 }
 
-func (s *sole) apply(c *state.Command) state.Result {
+func (s *sole) apply(c *apply.Command) model.Result {
 	s.t.Helper()
 	results, err := s.Apply(s.now, [][]byte{c.Encode()})
 	if err != nil || results[0].Err != nil {
@@ -119,11 +120,11 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 			t.Fatalf("with %d of %d hosts back, %d of %d changes are unconfirmed", i, len(hosts), s.Overview(s.now).Pending, pending)
 		}
 		if record, _ := s.state.Host(h.ID); record.Revoked { // it cannot join
-			s.apply(&state.Command{Actor: s.operator(), DeclareHostOff: &state.HostCommand{Host: h.ID}})
+			s.apply(&apply.Command{Actor: s.operator(), DeclareHostOff: &apply.HostCommand{Host: h.ID}})
 			continue
 		}
 		at := policy.Endpoint{Addr: policy.Addr(i + 1), Port: 1}
-		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.ID, Token: 77, After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		s.apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.ID, Token: 77, After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 		s.up = append(s.up, h.ID)
 	}
 	s.run(timing.Lease)
@@ -141,7 +142,7 @@ func TestAStepKnowsNothingNewerThanItsTime(t *testing.T) {
 	s := upgraded(t)
 	s.run(timing.Renew)
 	s.Step(func() time.Time {
-		s.apply(&state.Command{Rollout: new(rollout.Command)})
+		s.apply(&apply.Command{Rollout: new(rollout.Command)})
 		return s.now
 	}, 1, 1)
 	if s.tracker.Version() == s.state.Ledger().Version() {
@@ -156,7 +157,7 @@ func TestARequestIsNotedNoEarlierThanItCame(t *testing.T) {
 	hosts := slices.Collect(s.state.Ledger().Hosts())
 	h := hosts[slices.IndexFunc(hosts, func(h *rollout.Host) bool { record, _ := s.state.Host(h.ID); return !record.Revoked })]
 	at := policy.Endpoint{Addr: 1, Port: 1}
-	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.ID, Token: 77, After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+	s.apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.ID, Token: 77, After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 	s.renew()
 	s.run(timing.Retry)
 
@@ -174,7 +175,7 @@ func TestARequestIsNotedNoEarlierThanItCame(t *testing.T) {
 	}
 }
 
-func (s *sole) operator() state.TokenID {
+func (s *sole) operator() model.TokenID {
 	tokens := s.state.Tokens(id.Fleet, "", 100).Items
-	return tokens[slices.IndexFunc(tokens, func(t *state.Token) bool { return t.Role == state.RoleOperator })].ID
+	return tokens[slices.IndexFunc(tokens, func(t *model.Token) bool { return t.Role == model.RoleOperator })].ID
 }

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -17,20 +18,20 @@ type hostReport struct {
 	wire.Report
 }
 
-func (r *hostReport) ofVM(s vm.Status) state.VMReport {
-	return state.VMReport{Host: r.host, Status: s, Sent: state.Sent{Session: r.Session, At: int64(r.At)}}
+func (r *hostReport) ofVM(s vm.Status) model.VMReport {
+	return model.VMReport{Host: r.host, Status: s, Sent: model.Sent{Session: r.Session, At: int64(r.At)}}
 }
 
-func (r *hostReport) ofDisk(s vm.DiskStatus) state.DiskReport {
-	return state.DiskReport{Host: r.host, Status: s, Session: r.Session}
+func (r *hostReport) ofDisk(s vm.DiskStatus) model.DiskReport {
+	return model.DiskReport{Host: r.host, Status: s, Session: r.Session}
 }
 
-func (r *hostReport) ofSnapshot(s vm.SnapshotStatus) state.SnapshotReport {
-	return state.SnapshotReport{Host: r.host, Status: s}
+func (r *hostReport) ofSnapshot(s vm.SnapshotStatus) model.SnapshotReport {
+	return model.SnapshotReport{Host: r.host, Status: s}
 }
 
 // isShown reports whether none of it would change a state.
-func (r *hostReport) isShown(s *state.State) bool {
+func (r *hostReport) isShown(s *store.View) bool {
 	return !slices.ContainsFunc(r.VMs, func(v vm.Status) bool { return s.ReportChanges(r.ofVM(v)) }) &&
 		!slices.ContainsFunc(r.Disks, func(d vm.DiskStatus) bool { return s.DiskReportChanges(r.ofDisk(d)) }) &&
 		!slices.ContainsFunc(r.Snapshots, func(n vm.SnapshotStatus) bool { return s.SnapshotReportChanges(r.ofSnapshot(n)) })

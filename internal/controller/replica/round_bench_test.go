@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	statechange "github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -29,26 +31,26 @@ type region struct {
 func newRegion(b *testing.B, racks int) *region {
 	r := &region{sole: rackedIn(b, Config{}, racks, 40), channels: map[id.Host]wire.Channel{}}
 	hosts, random, operator := r.up, rand.New(rand.NewPCG(1, 1)), r.operator()
-	r.apply(&state.Command{Actor: operator, AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 12}}})
+	r.apply(&apply.Command{Actor: operator, AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 12}}})
 	r.run(timing.Retry)
 	for rank := range hosts {
-		create := &state.CreateTenant{Name: fmt.Sprint("tenant-", rank), Quotas: &state.Quotas{
+		create := &apply.CreateTenant{Name: fmt.Sprint("tenant-", rank), Quotas: &model.Quotas{
 			VMs: 100_000, CPUs: 1 << 20, MemoryMiB: 1 << 30, Groups: 10, Rules: 1000, RulesPerGroup: 10, GroupsPerVM: 2, MembersPerGroup: 100_000,
 		}}
-		tenant := r.apply(&state.Command{Actor: operator, CreateTenant: create}).Tenant
+		tenant := r.apply(&apply.Command{Actor: operator, CreateTenant: create}).Tenant
 		r.tenants, r.changes = append(r.tenants, tenant), append(r.changes, 0)
-		edits := []state.Edit{{CreateGroup: &state.CreateGroup{Name: "web"}}}
+		edits := []statechange.Edit{{CreateGroup: &statechange.CreateGroup{Name: "web"}}}
 		for i, vms := 0, max(5, len(hosts)/(rank+1)); i < vms; i++ {
-			vm := &state.CreateVM{Host: hosts[random.IntN(len(hosts))]}
+			vm := &statechange.CreateVM{Host: hosts[random.IntN(len(hosts))]}
 			if rank == 0 {
 				vm.Host = hosts[i]
 			}
 			if i < 50 {
-				vm.Groups = []state.GroupRef{{Name: "web"}}
+				vm.Groups = []model.GroupRef{{Name: "web"}}
 			}
-			edits = append(edits, state.Edit{CreateVM: vm})
+			edits = append(edits, statechange.Edit{CreateVM: vm})
 			if len(edits) == 500 || i == vms-1 {
-				r.apply(&state.Command{Actor: operator, Change: &state.Change{Tenant: tenant, Edits: edits}})
+				r.apply(&apply.Command{Actor: operator, Change: &statechange.Change{Tenant: tenant, Edits: edits}})
 				edits = nil
 			}
 		}
@@ -61,11 +63,11 @@ func newRegion(b *testing.B, racks int) *region {
 }
 
 // change replaces the one rule of a group.
-func (r *region) change(operator state.TokenID, rank int, group string) []byte {
+func (r *region) change(operator model.TokenID, rank int, group string) []byte {
 	r.changes[rank]++
 	port := uint16(1 + r.changes[rank]%1000)
-	set := &state.SetRules{Group: state.GroupRef{Name: group}, Rules: []state.RuleSpec{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}}}}
-	return (&state.Command{Actor: operator, Change: &state.Change{Tenant: r.tenants[rank], Edits: []state.Edit{{SetRules: set}}}}).Encode()
+	set := &statechange.SetRules{Group: model.GroupRef{Name: group}, Rules: []model.RuleSpec{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}}}}
+	return (&apply.Command{Actor: operator, Change: &statechange.Change{Tenant: r.tenants[rank], Edits: []statechange.Edit{{SetRules: set}}}}).Encode()
 }
 
 func timed(sum *time.Duration, work func()) {
@@ -108,7 +110,7 @@ func BenchmarkRound(b *testing.B) {
 	for b.Loop() {
 		r.now = r.now.Add(timing.Beat)
 		for range 10 {
-			run := [][]byte{r.change(operator, 0, state.DefaultGroupName)}
+			run := [][]byte{r.change(operator, 0, model.DefaultGroupName)}
 			for range 24 {
 				run = append(run, r.change(operator, int(math.Pow(float64(len(r.tenants)), random.Float64()))-1, "web"))
 			}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -28,8 +28,8 @@ func (r *Replica) startFirst(now time.Time, leader Peer, out *Effects) (due bool
 	if leader == 0 || now.Sub(r.stepper.startProposedAt) < timing.Retry {
 		return true
 	}
-	start := state.Command{Revision: revision.Current, Rollout: &rollout.Command{Start: r.cfg.Salt}}
-	r.stepper.startProposedAt, out.Propose = now, []state.Command{start}
+	start := apply.Command{Revision: revision.Current, Rollout: &rollout.Command{Start: r.cfg.Salt}}
+	r.stepper.startProposedAt, out.Propose = now, []apply.Command{start}
 	return true
 }
 

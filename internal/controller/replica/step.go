@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -54,8 +55,8 @@ type leaderState struct {
 type Effects struct {
 	// Propose goes to the log through whichever replica leads, and Lead only if this one does.
 	// The caller dates them.
-	Propose []state.Command
-	Lead    *state.Command
+	Propose []apply.Command
+	Lead    *apply.Command
 	// ToLeader and ToOthers go to other replicas' Hear.
 	ToLeader, ToOthers []byte
 	// Backlog, unless nil, is for the scheduler.
@@ -100,7 +101,7 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 }
 
 // consider returns the commands that hosts have asked for.
-func (r *Replica) consider(now time.Time, frozen *state.State, batches []batch, reports []*hostReport, resigned []rollout.Resignation, boots int) []state.Command {
+func (r *Replica) consider(now time.Time, frozen *store.View, batches []batch, reports []*hostReport, resigned []rollout.Resignation, boots int) []apply.Command {
 	for _, b := range batches {
 		r.clocks.read(b.sentAt, frozen, b.requests)
 		for i := range b.requests {
@@ -280,7 +281,7 @@ func (r *Replica) sendTo(host id.Host, enqueue func(s *rounds, slot int32)) {
 	}
 }
 
-func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
+func (r *Replica) lead(now time.Time) (command *apply.Command, b *heartbeat) {
 	leading := r.stepper.leading
 	var cmd rollout.Command
 	if now.Sub(leading.beatAt) >= timing.Beat {
@@ -303,7 +304,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 		cmd.Advances = leading.planner.Advances(now, r.tracker)
 	}
 	if len(cmd.Advances)+len(cmd.Fences)+len(cmd.Losses)+len(cmd.ReleaseNATs) > 0 || cmd.Panel != nil || cmd.Resume || cmd.RetireSecret != 0 {
-		command = &state.Command{Rollout: &cmd}
+		command = &apply.Command{Rollout: &cmd}
 	}
 	return command, b
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -13,7 +13,7 @@ import (
 // A host says twice that its load has ended, with a request and without. A lane may take both in one turn.
 func TestTheEndOfALoadIsPassedOnAtOnceThoughItIsSaidTwice(t *testing.T) {
 	s := racked(t, 1, 1)
-	host, v := s.up[0], s.apply(&state.Command{Rollout: new(rollout.Command)}).Version
+	host, v := s.up[0], s.apply(&apply.Command{Rollout: new(rollout.Command)}).Version
 	tellsLeader := func() bool {
 		var m message
 		told := s.Step(func() time.Time { return s.now }, 2, 2).ToLeader

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -23,7 +23,7 @@ const lot = 100
 
 // Change is a tenant's change that has been applied.
 type Change struct {
-	state.Cost
+	apply.Cost
 	Version id.Version
 	At      time.Time
 	// Bytes is its size in the log.

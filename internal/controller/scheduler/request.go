@@ -4,7 +4,7 @@ import (
 	"container/list"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -34,7 +34,7 @@ const (
 )
 
 // ClassOf returns the class of a write with the given impact.
-func ClassOf(i state.Impact) Class {
+func ClassOf(i change.Impact) Class {
 	switch {
 	case !i.Revokes:
 		return Ordinary
@@ -48,7 +48,7 @@ func ClassOf(i state.Impact) Class {
 type Request struct {
 	Tenant id.Tenant
 	Token  uint64
-	Impact state.Impact
+	Impact change.Impact
 	Class  Class
 	// Deadline is when the request is refused if it still waits, and its tenant is over its fair share.
 	Deadline time.Time

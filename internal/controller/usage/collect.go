@@ -6,7 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -64,7 +65,7 @@ func (k *Keeper) drainLoop(ctx context.Context) {
 		maps.DeleteFunc(settled, func(h id.Host, _ bool) bool { return !m.scene.Drained(h) })
 		offered := false
 		for _, h := range m.scene.HostIDs() {
-			if m.scene.Drained(h) && !settled[h] && m.scene.absent[h] == state.HostLit {
+			if m.scene.Drained(h) && !settled[h] && m.scene.absent[h] == model.HostLit {
 				batch, heard := k.collect(ctx, h)
 				settled[h], offered = heard && len(batch.Counts)+len(batch.Counting) == 0, offered || len(batch.Counts) > 0
 			}
@@ -95,7 +96,7 @@ func (k *Keeper) collect(ctx context.Context, h id.Host) (_ vm.Batch, heard bool
 }
 
 // book takes the offers that follow on from a handover, notes them in it, and returns their rows for a period. The hosts make any others again.
-func (c *collection) book(h *handover, in Period, st *state.State) (rows []row, unheard map[id.Host]bool) {
+func (c *collection) book(h *handover, in Period, st *store.View) (rows []row, unheard map[id.Host]bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for host, o := range c.offers {
@@ -103,7 +104,7 @@ func (c *collection) book(h *handover, in Period, st *state.State) (rows []row, 
 			continue
 		}
 		for _, n := range o.Counts {
-			rows = append(rows, row{Asset: state.Asset{Tenant: n.Tenant, VM: n.VM}, counts: []count{{in, n.Traffic, n.Incomplete}}})
+			rows = append(rows, row{Asset: model.Asset{Tenant: n.Tenant, VM: n.VM}, counts: []count{{in, n.Traffic, n.Incomplete}}})
 			h.Booked[host] = o.ID
 		}
 		rows = append(rows, h.markLoss(host, o, in, st)...)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -56,7 +56,7 @@ func (f format) sum(entry []byte) uint32 {
 }
 
 type indexEntry struct {
-	First    state.Asset
+	First    model.Asset
 	Offset   int64
 	Length   uint32
 	Number   uint32
@@ -201,7 +201,7 @@ func (f *file) verify() error {
 }
 
 // seek goes to the first row after an asset, and reports whether there is one.
-func (f *file) seek(after state.Asset) bool {
+func (f *file) seek(after model.Asset) bool {
 	later := sort.Search(f.blocks-firstRowBlock, func(i int) bool { return f.entry(firstRowBlock+i).First.Compare(after) > 0 })
 	f.nextBlock, f.rest = firstRowBlock+max(0, later-1), nil
 	for f.advance() {

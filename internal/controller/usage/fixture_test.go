@@ -16,6 +16,10 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -45,8 +49,8 @@ type world struct {
 	mu       sync.Mutex
 	rand     *rand.Rand
 	state    *state.Live
-	frozen   *state.State
-	operator state.TokenID
+	frozen   *store.View
+	operator model.TokenID
 	host     id.Host
 	tenant   id.Tenant
 	nodes    [3]node
@@ -76,12 +80,12 @@ type node struct {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), state: state.New(), term: 1, tallyFile: filepath.Join(t.TempDir(), "tally")}
-	w.operator = w.apply(state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Token
+	w.operator = w.apply(apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: model.HashToken("secret"), Revision: revision.Current}}).Token
 	w.host = w.addHost(0)
-	w.apply(state.Command{AddPool: &state.AddPool{Prefix: policy.PrefixFrom(netip.MustParsePrefix("10.64.0.0/12"))}})
-	w.apply(state.Command{AddPool: &state.AddPool{Prefix: policy.PrefixFrom(netip.MustParsePrefix("203.0.113.0/28")), Floating: true}})
+	w.apply(apply.Command{AddPool: &apply.AddPool{Prefix: policy.PrefixFrom(netip.MustParsePrefix("10.64.0.0/12"))}})
+	w.apply(apply.Command{AddPool: &apply.AddPool{Prefix: policy.PrefixFrom(netip.MustParsePrefix("203.0.113.0/28")), Floating: true}})
 	w.settle(id.Fleet)
-	w.tenant = w.apply(state.Command{CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant
+	w.tenant = w.apply(apply.Command{CreateTenant: &apply.CreateTenant{Name: "acme"}}).Tenant
 	w.restartAgent()
 	return w
 }
@@ -92,9 +96,9 @@ func (w *world) locked(f func()) {
 	f()
 }
 
-func (w *world) apply(c state.Command) (r state.Result) {
+func (w *world) apply(c apply.Command) (r model.Result) {
 	w.t.Helper()
-	c.At, c.Actor = state.TimeOf(time.Now()), w.operator
+	c.At, c.Actor = model.TimeOf(time.Now()), w.operator
 	if c.Rollout != nil || c.Reports != nil {
 		c.Actor = 0
 	}
@@ -114,33 +118,33 @@ func (w *world) apply(c state.Command) (r state.Result) {
 
 func (w *world) addHost(n int) id.Host {
 	name := fmt.Sprint("machine-", n)
-	h := w.apply(state.Command{EnrolHost: &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: state.HashToken(name)}}).Host
+	h := w.apply(apply.Command{EnrolHost: &apply.EnrolHost{Name: name, Capacity: model.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: model.HashToken(name)}}).Host
 	tunnel := policy.Endpoint{Addr: 198<<24 | 18<<16 + policy.Addr(n+1), Port: 4789}
-	w.apply(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Lease: time.Second}}})
+	w.apply(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Lease: time.Second}}})
 	return h
 }
 
 func (w *world) settle(t id.Tenant) {
 	for range 2 {
 		v := w.state.Ledger().Version()
-		w.apply(state.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: t, Cleared: v, Opened: v}}}})
+		w.apply(apply.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: t, Cleared: v, Opened: v}}}})
 	}
 }
 
-func (w *world) change(edits ...state.Edit) {
+func (w *world) change(edits ...change.Edit) {
 	w.t.Helper()
-	w.apply(state.Command{Change: &state.Change{Tenant: w.tenant, Edits: edits}})
+	w.apply(apply.Command{Change: &change.Change{Tenant: w.tenant, Edits: edits}})
 	w.settle(w.tenant)
 }
 
 func (w *world) report(name string, phase vm.Phase) id.VM {
-	v := w.state.VM(w.tenant, state.VMRef{Name: name})
-	w.apply(state.Command{Reports: []state.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase}}}})
+	v := w.state.VM(w.tenant, model.VMRef{Name: name})
+	w.apply(apply.Command{Reports: []model.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase}}}})
 	return v.ID
 }
 
 func (w *world) run(name string) id.VM {
-	w.change(state.Edit{CreateVM: &state.CreateVM{Name: name, Size: state.Size{CPUs: 2, MemoryMiB: 512}}})
+	w.change(change.Edit{CreateVM: &change.CreateVM{Name: name, Size: model.Size{CPUs: 2, MemoryMiB: 512}}})
 	return w.report(name, vm.Running)
 }
 
@@ -231,7 +235,7 @@ func (l link) callHost(_ context.Context, h id.Host, call vm.Call) (vm.Answer, e
 	return vm.Answer{Batch: batch}, err
 }
 
-func (l link) read(context.Context) (st *state.State, err error) {
+func (l link) read(context.Context) (st *store.View, err error) {
 	l.locked(func() {
 		st = l.frozen
 		if l.nodes[l.from].cut || l.stalled {
@@ -284,7 +288,7 @@ func (w *world) usage(n int, q Query) (totals map[string]Total, gaps []Period) {
 		for _, t := range page.Totals {
 			totals[t.Name] = t
 		}
-		if q.After == (state.Asset{}) {
+		if q.After == (model.Asset{}) {
 			return totals, gaps
 		}
 	}

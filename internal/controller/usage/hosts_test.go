@@ -8,7 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -28,7 +30,7 @@ func (w *world) hours(n int, name string, in Period) (cpuAndUnknown [2]int) {
 	if len(gaps) > 0 {
 		w.t.Errorf("there are gaps: %v", gaps)
 	}
-	return [2]int{int(totals[name].Seconds[state.HeldCPUs]), int(totals[name].Unknown)}
+	return [2]int{int(totals[name].Seconds[model.HeldCPUs]), int(totals[name].Unknown)}
 }
 
 func TestASilentHostsHoursAreUnknownUntilItTellsOfThem(t *testing.T) {
@@ -43,7 +45,7 @@ func TestASilentHostsHoursAreUnknownUntilItTellsOfThem(t *testing.T) {
 		w.observe(db, 0, 11)
 		time.Sleep(15 * time.Minute)                                              // It has lost power, and the sheets are merged.
 		equal(t, "while it is silent", w.hours(1, "db", all), [2]int{2 * 11, 39}) // A change counts from the next whole second.
-		w.change(state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{Name: "db"}, Name: new("renamed")}})
+		w.change(change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{Name: "db"}, Name: new("renamed")}})
 		w.locked(func() { w.silent, w.leader, w.term = false, 1, w.term+1 })
 		for _, wait := range []int{40, 1500} {
 			w.observe(db, 2, wait)
@@ -60,7 +62,7 @@ func TestHoursOnALeaseFromBeforeARestoreAreCounted(t *testing.T) {
 		w := newWorld(t, 1)
 		db := w.run("db")
 		w.operator = 0
-		w.apply(state.Command{Restore: &state.Restore{Epoch: 2, Revision: revision.Current}})
+		w.apply(apply.Command{Restore: &apply.Restore{Epoch: 2, Revision: revision.Current}})
 		w.silent = true
 		w.startAll()
 		review := Period{now(), now() + 60}
@@ -79,7 +81,7 @@ func TestVMsThatCameToAHostAfterTheBackupHaveTheirHours(t *testing.T) {
 		w := newWorld(t, 1)
 		db := w.run("db")
 		w.dead, w.host, w.operator = w.host, w.addHost(1), 0
-		w.apply(state.Command{Restore: &state.Restore{Epoch: 2, Revision: revision.Current}})
+		w.apply(apply.Command{Restore: &apply.Restore{Epoch: 2, Revision: revision.Current}})
 		w.silent = true
 		w.startAll()
 		review := Period{now(), now() + 60}
@@ -149,14 +151,14 @@ func TestBytesThatAHostLosesWithItsFileAreMarked(t *testing.T) {
 
 func TestAStartThatIsHeldUpHasNoHours(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, db := newWorld(t, 1), state.VMRef{Name: "db"}
+		w, db := newWorld(t, 1), model.VMRef{Name: "db"}
 		w.run("db")
-		w.change(state.Edit{StopVM: &db})
+		w.change(change.Edit{StopVM: &db})
 		w.startAll()
 		all := Period{now(), now() + 30}
 		time.Sleep(4 * time.Second)
 		w.report("db", vm.Stopped)
-		w.change(state.Edit{StartVM: &db})
+		w.change(change.Edit{StartVM: &db})
 		time.Sleep(time.Minute)
 		equal(t, "it counts only while it shuts down", w.hours(0, "db", all), [2]int{2 * 5, 0})
 	})
@@ -172,8 +174,8 @@ func TestTheLastBytesOnAHostAreBookedOrMarked(t *testing.T) {
 				all := Period{now(), now() + 60}
 				time.Sleep(20 * time.Second) // A round has just passed.
 				w.locked(func() { w.port.Traffic[vm.SentOutside], w.port.Last, w.silent = 7000, true, dies })
-				w.change(state.Edit{DeleteVM: &state.VMRef{Name: "db"}})
-				w.apply(state.Command{DrainHost: &state.DrainHost{Host: w.host}})
+				w.change(change.Edit{DeleteVM: &model.VMRef{Name: "db"}})
+				w.apply(apply.Command{DrainHost: &apply.DrainHost{Host: w.host}})
 				time.Sleep(3 * time.Second)
 				equal(t, "its agent may stop", w.tally.Settled(), !dies)
 				w.locked(func() { w.silent = true })
@@ -188,14 +190,14 @@ func TestTheLastBytesOnAHostAreBookedOrMarked(t *testing.T) {
 
 func TestAGuestIsBilledForItsFormerSizeUntilItRestarts(t *testing.T) {
 	w := newWorld(t, 1)
-	db := state.Asset{Tenant: w.tenant, VM: w.run("db")}
+	db := model.Asset{Tenant: w.tenant, VM: w.run("db")}
 	for _, cpus := range []int{6, 2, 8} {
-		w.change(state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: db.VM}, Size: &state.Size{CPUs: cpus}}})
+		w.change(change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: db.VM}, Size: &model.Size{CPUs: cpus}}})
 		w.report("db", vm.Ignored)
-		equal(t, "while it ignores its button", w.frozen.Holding(db).Holds[state.HeldCPUs], 2)
+		equal(t, "while it ignores its button", w.frozen.Holding(db).Holds[model.HeldCPUs], 2)
 	}
 	w.report("db", vm.Running)
-	equal(t, "once it has restarted", w.frozen.Holding(db).Holds[state.HeldCPUs], 8)
+	equal(t, "once it has restarted", w.frozen.Holding(db).Holds[model.HeldCPUs], 8)
 }
 
 func TestATimeInWhichAHostCouldNotListItsVMsStaysUntold(t *testing.T) {
@@ -203,7 +205,7 @@ func TestATimeInWhichAHostCouldNotListItsVMsStaysUntold(t *testing.T) {
 		w := newWorld(t, 1)
 		db := w.run("db")
 		w.operator = 0
-		w.apply(state.Command{Restore: &state.Restore{Epoch: 2, Revision: revision.Current}})
+		w.apply(apply.Command{Restore: &apply.Restore{Epoch: 2, Revision: revision.Current}})
 		w.silent = true
 		w.startAll()
 		review := Period{now(), now() + 60}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -20,7 +20,7 @@ import (
 // Config connects a Keeper to its controller.
 type Config struct {
 	// Read returns a state that has all that was committed before the call. It fails while the cluster's clock is stopped.
-	Read func(context.Context) (*state.State, error)
+	Read func(context.Context) (*store.View, error)
 	// Time is the cluster's, which never steps. Sheets hold such times, and only the API dates them.
 	Time     func() time.Time
 	Term     func() (term uint64, leads bool)
@@ -72,7 +72,7 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 // sheetLength is longer in a large cluster, since each sheet lists every VM.
-func sheetLength(st *state.State) Second {
+func sheetLength(st *store.View) Second {
 	if st.VMCount() > 20_000 {
 		return minute
 	}
@@ -113,7 +113,7 @@ func offerTo[T any](loop chan<- T, work T) {
 	}
 }
 
-func (k *Keeper) read(ctx context.Context) (*state.State, error) {
+func (k *Keeper) read(ctx context.Context) (*store.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollEvery)
 	defer cancel()
 	return k.Read(ctx)

@@ -11,7 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
@@ -30,26 +32,26 @@ func TestHoursFollowWhatIsHeld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1)
 		w.startAll()
-		began, db := now(), state.VMRef{Name: "db"}
+		began, db := now(), model.VMRef{Name: "db"}
 		after := func(seconds int) { time.Sleep(time.Duration(seconds) * time.Second) }
 		w.run("db")
 		w.run("brief")
 		after(2)
-		w.change(state.Edit{DeleteVM: &state.VMRef{Name: "brief"}}, state.Edit{Take: new(state.Take)})
+		w.change(change.Edit{DeleteVM: &model.VMRef{Name: "brief"}}, change.Edit{Take: new(change.Take)})
 		after(13)
 		for a := range w.frozen.Assets() {
 			if a.Addr != 0 {
-				w.change(state.Edit{Attach: &state.Attach{VM: db, Addr: a.Addr}}, state.Edit{StopVM: &db})
+				w.change(change.Edit{Attach: &change.Attach{VM: db, Addr: a.Addr}}, change.Edit{StopVM: &db})
 			}
 		}
 		w.report("db", vm.Stopped)
 		after(20)
-		w.change(state.Edit{StartVM: &db})
+		w.change(change.Edit{StartVM: &db})
 		w.report("db", vm.Running)
 		after(5)
-		w.apply(state.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: w.host, Session: w.state.Ledger().Host(w.host).Latest}}}})
+		w.apply(apply.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: w.host, Session: w.state.Ledger().Host(w.host).Latest}}}})
 		after(7)
-		w.apply(state.Command{DeleteTenant: &state.DeleteTenant{Tenant: w.tenant}})
+		w.apply(apply.Command{DeleteTenant: &apply.DeleteTenant{Tenant: w.tenant}})
 		for _, wait := range []int{30, 1000} { // The sheets are merged by the second time.
 			after(wait)
 			totals, gaps := w.usage(1, Query{Period: Period{began, began + 50}, TenantName: "acme"})
@@ -140,7 +142,7 @@ func playFaults(t *testing.T, seed uint64) {
 		recorded -= gap.length()
 	}
 	equal(t, "most of it is recorded", recorded > all.length()/2, true)
-	equal(t, "the CPU seconds", totals["steady"].Seconds[state.HeldCPUs], 2*uint64(recorded))
+	equal(t, "the CPU seconds", totals["steady"].Seconds[model.HeldCPUs], 2*uint64(recorded))
 	equal(t, "the bytes", totals["steady"].Traffic, w.port.Traffic)
 	for n := range w.nodes {
 		others, otherGaps := w.usage(n, Query{Period: all})
@@ -177,13 +179,13 @@ func TestUsageOutlivesEveryDiskAndDamage(t *testing.T) {
 			damaged[at] ^= 0x10
 			must(0, os.WriteFile(path, damaged, 0o600))
 			page, err := must(k.View(t.Context())).Report(q)
-			if err == nil && page.Totals[0].Seconds[state.HeldAddresses] != 150 {
+			if err == nil && page.Totals[0].Seconds[model.HeldAddresses] != 150 {
 				t.Fatalf("damage at byte %d gives %+v", at, page)
 			}
 		}
 		time.Sleep(10 * time.Second)
 		totals, gaps := w.usage(0, q)
-		equal(t, "the seconds and the gaps", fmt.Sprint(totals["db"].Seconds[state.HeldAddresses], gaps), "150 []")
+		equal(t, "the seconds and the gaps", fmt.Sprint(totals["db"].Seconds[model.HeldAddresses], gaps), "150 []")
 
 		var backup bytes.Buffer
 		restored := Open(t.TempDir(), quiet)

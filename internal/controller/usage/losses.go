@@ -3,7 +3,8 @@ package usage
 import (
 	"maps"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -28,7 +29,7 @@ func (h *handover) noteFirstVMs(m *meter, since Second) {
 }
 
 // markLoss returns, for a period, the rows of the VMs whose bytes a host may have lost since its last offer.
-func (h *handover) markLoss(host id.Host, o offer, in Period, st *state.State) (rows []row) {
+func (h *handover) markLoss(host id.Host, o offer, in Period, st *store.View) (rows []row) {
 	const rounding = 1 // by which two offers can date one loss apart
 	if h.Marked[host] == 0 || Second(o.WholeSince) <= h.Marked[host]+rounding {
 		return nil
@@ -44,6 +45,6 @@ func (h *handover) markLoss(host id.Host, o offer, in Period, st *state.State) (
 	return rows
 }
 
-func incomplete(a state.Asset, in Period) row {
+func incomplete(a model.Asset, in Period) row {
 	return row{Asset: a, counts: []count{{Period: in, incomplete: true}}}
 }

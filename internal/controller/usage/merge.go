@@ -6,7 +6,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // fronts is a heap of files, by the row that each is at and then by time.
@@ -25,7 +25,7 @@ func (h *fronts) Pop() any {
 }
 
 // mergeRows visits, in order, all that some files have of each asset after a given one, until visit returns false.
-func mergeRows(files []*file, after state.Asset, visit func(*row) bool) error {
+func mergeRows(files []*file, after model.Asset, visit func(*row) bool) error {
 	var open fronts
 	for _, f := range files {
 		if f.seek(after) {
@@ -92,7 +92,7 @@ func (s *Store) merge(ctx context.Context, parts []sheet) error {
 			whole.reach = max(whole.reach, whole.From-f.speaksOf().From)
 		}
 		return s.write(whole, gaps, files[len(files)-1].handover(), func(add func(*row)) error {
-			err := mergeRows(files, state.Asset{}, func(r *row) bool {
+			err := mergeRows(files, model.Asset{}, func(r *row) bool {
 				r.joinCounts()
 				add(r)
 				return ctx.Err() == nil

@@ -5,7 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -18,19 +19,19 @@ const (
 
 // scene is a state, and what is known of its hosts at the same moment.
 type scene struct {
-	*state.State
-	// absent has the hosts that are not state.HostLit.
-	absent map[id.Host]state.Presence
+	*store.View
+	// absent has the hosts that are not model.HostLit.
+	absent map[id.Host]model.Presence
 }
 
 // holding gives a VM its size only on a host that says that it has a lease.
-func (s scene) holding(a state.Asset) (state.Holding, evidence) {
+func (s scene) holding(a model.Asset) (model.Holding, evidence) {
 	h := s.Holding(a)
 	presence := s.absent[h.Host]
-	if presence != state.HostLit {
-		h.Holds[state.HeldCPUs], h.Holds[state.HeldMemoryMiB] = 0, 0
+	if presence != model.HostLit {
+		h.Holds[model.HeldCPUs], h.Holds[model.HeldMemoryMiB] = 0, 0
 	}
-	if presence == state.HostUnseen {
+	if presence == model.HostUnseen {
 		return h, unseen
 	}
 	return h, seen
@@ -54,8 +55,8 @@ type look struct {
 }
 
 type ended struct {
-	state.Asset
-	holds    state.Holds
+	model.Asset
+	holds    model.Holds
 	evidence evidence
 	// left says that the VM is no longer on host.
 	left bool
@@ -66,7 +67,7 @@ type ended struct {
 
 // see takes a scene that is current at a time.
 func (m *meter) see(s scene, now Second) {
-	if m.scene.State == nil || now < m.watched.To-longestBlink || now > m.watched.To+longestBlink {
+	if m.scene.View == nil || now < m.watched.To-longestBlink || now > m.watched.To+longestBlink {
 		*m = meter{watched: Period{now, now}, scene: s}
 	}
 	if now <= m.watched.To {
@@ -74,7 +75,7 @@ func (m *meter) see(s scene, now Second) {
 	}
 	m.watched = Period{max(m.watched.From, now-memory), now}
 	m.looks = slices.DeleteFunc(slices.Clone(m.looks), func(l look) bool { return l.at <= m.watched.From })
-	if s.State != m.scene.State || !maps.Equal(s.absent, m.scene.absent) {
+	if s.View != m.scene.View || !maps.Equal(s.absent, m.scene.absent) {
 		m.looks, m.scene = append(m.looks, compare(m.scene, s, now)), s
 	}
 }
@@ -89,7 +90,7 @@ func compare(before, after scene, at Second) look {
 			l.rejoined = append(l.rejoined, h)
 		}
 	}
-	for _, a := range after.TouchedSince(before.State, func(h id.Host) bool { return before.absent[h] != after.absent[h] }) {
+	for _, a := range after.TouchedSince(before.View, func(h id.Host) bool { return before.absent[h] != after.absent[h] }) {
 		was, wasKnown := before.holding(a)
 		if now, known := after.holding(a); was.Holds != now.Holds || was.Host != now.Host || wasKnown != known {
 			start := uint32(len(l.names))
@@ -103,7 +104,7 @@ func compare(before, after scene, at Second) look {
 
 // event is the place of an ended holding among the looks.
 type event struct {
-	state.Asset
+	model.Asset
 	look, index int32
 }
 
@@ -121,7 +122,7 @@ func (m *meter) events(from Second) (events []event) {
 // rows gives, in order, those of a period that it has watched. The bytes of the VMs on unheard hosts are incomplete.
 func (m *meter) rows(in Period, unheard map[id.Host]bool, add func(*row)) {
 	events, r := m.events(in.From), new(row)
-	visit := func(a state.Asset) {
+	visit := func(a model.Asset) {
 		r.reset(a)
 		from := in.From
 		for ; len(events) > 0 && events[0].Asset == a; events = events[1:] {
@@ -154,8 +155,8 @@ func (m *meter) rows(in Period, unheard map[id.Host]bool, add func(*row)) {
 
 // questions lists what only the hosts can say of a period that it has watched.
 func (m *meter) questions(in Period) questions {
-	open, since := questions{}, map[state.Asset]Second{}
-	until := func(a state.Asset, to Second) Period { return in.within(Period{since[a], to}) }
+	open, since := questions{}, map[model.Asset]Second{}
+	until := func(a model.Asset, to Second) Period { return in.within(Period{since[a], to}) }
 	for _, l := range m.looks {
 		for _, h := range l.rejoined {
 			open.addUnseen(h, straysOf(h), until(straysOf(h), l.at))
@@ -175,7 +176,7 @@ func (m *meter) questions(in Period) questions {
 		if m.scene.mayHaveStrays(h) {
 			open.addUnseen(h, straysOf(h), in)
 		}
-		if presence == state.HostUnseen {
+		if presence == model.HostUnseen {
 			for _, a := range m.scene.AssetsOn(h) {
 				open.addUnseen(h, a, until(a, in.To))
 			}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -28,20 +28,20 @@ type namer struct {
 // name must be given each of a page's totals in turn.
 func (n *namer) name(t *Total) (err error) {
 	if t.TenantName+t.Name == "" {
-		before := state.Asset{Tenant: t.Tenant, VM: t.VM - 1}
-		t.TenantName, t.Name, err = n.find(Period{n.period.From - vmNameReach, n.period.From}, before, func(a state.Asset) bool { return a == t.Asset })
+		before := model.Asset{Tenant: t.Tenant, VM: t.VM - 1}
+		t.TenantName, t.Name, err = n.find(Period{n.period.From - vmNameReach, n.period.From}, before, func(a model.Asset) bool { return a == t.Asset })
 	}
 	if n.tenant == t.Tenant {
 		t.TenantName = cmp.Or(t.TenantName, n.tenantName)
 	} else if t.TenantName == "" && err == nil {
-		t.TenantName, _, err = n.find(Period{0, n.period.To}, state.Asset{Tenant: t.Tenant}, func(a state.Asset) bool { return a.Tenant == t.Tenant })
+		t.TenantName, _, err = n.find(Period{0, n.period.To}, model.Asset{Tenant: t.Tenant}, func(a model.Asset) bool { return a.Tenant == t.Tenant })
 	}
 	n.tenant, n.tenantName = t.Tenant, t.TenantName
 	return err
 }
 
 // find returns the names in the newest sheet of a period that has any among the fitting rows that follow an asset.
-func (n *namer) find(in Period, after state.Asset, fits func(state.Asset) bool) (tenantName, name string, err error) {
+func (n *namer) find(in Period, after model.Asset, fits func(model.Asset) bool) (tenantName, name string, err error) {
 	for _, s := range slices.Backward(n.own) {
 		if tenantName != "" || err != nil {
 			break

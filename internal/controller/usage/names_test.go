@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
@@ -16,7 +16,7 @@ func TestBytesThatAreCollectedAfterADeletionHaveTheirNames(t *testing.T) {
 		w.port = filter.Reading{Tenant: w.tenant, VM: w.run("db")}
 		w.startAll()
 		time.Sleep(20 * time.Second)
-		w.apply(state.Command{DeleteTenant: &state.DeleteTenant{Tenant: w.tenant}})
+		w.apply(apply.Command{DeleteTenant: &apply.DeleteTenant{Tenant: w.tenant}})
 		time.Sleep(40 * time.Second)
 		late := Period{now() - 20, now() + minute}
 		w.locked(func() { w.port.Traffic = vm.Traffic{100} })

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -26,7 +27,7 @@ type stay struct {
 	From, To Second
 }
 
-func (s stay) asset() state.Asset { return state.Asset{Tenant: s.Tenant, VM: s.VM} }
+func (s stay) asset() model.Asset { return model.Asset{Tenant: s.Tenant, VM: s.VM} }
 
 func (q questions) of(h id.Host) *untold {
 	if q[h] == nil {
@@ -35,13 +36,13 @@ func (q questions) of(h id.Host) *untold {
 	return q[h]
 }
 
-func (q questions) addUnseen(h id.Host, a state.Asset, in Period) {
+func (q questions) addUnseen(h id.Host, a model.Asset, in Period) {
 	if in.length() > 0 {
 		q.of(h).Unseen = append(q.of(h).Unseen, stay{Tenant: a.Tenant, VM: a.VM, From: in.From, To: in.To})
 	}
 }
 
-func (q questions) addLeft(h id.Host, a state.Asset, at Second) {
+func (q questions) addLeft(h id.Host, a model.Asset, at Second) {
 	q.of(h).Left = append(q.of(h).Left, stay{Tenant: a.Tenant, VM: a.VM, To: at})
 }
 
@@ -71,10 +72,10 @@ func (q questions) unseenSince(h id.Host) int64 {
 }
 
 // answer drops the questions that a host's offer settles, and returns the hours that it has for them.
-func (q questions) answer(h id.Host, o offer, st *state.State) (rows []row) {
+func (q questions) answer(h id.Host, o offer, st *store.View) (rows []row) {
 	open, now := q.of(h), Second(o.asked.Now)
 	told := now - longestBlink // The host may yet tell of any later time, since the call was on its way for a while.
-	runs := map[state.Asset][]vm.Run{}
+	runs := map[model.Asset][]vm.Run{}
 	for _, run := range o.Runs {
 		runs[assetOf(run)] = append(runs[assetOf(run)], run)
 	}
@@ -98,15 +99,15 @@ func (q questions) answer(h id.Host, o offer, st *state.State) (rows []row) {
 	return rows
 }
 
-func assetOf(run vm.Run) state.Asset { return state.Asset{Tenant: run.Tenant, VM: run.VM} }
+func assetOf(run vm.Run) model.Asset { return model.Asset{Tenant: run.Tenant, VM: run.VM} }
 
 // spanOf returns the part of a run that lies in a period.
 func spanOf(run vm.Run, in Period) span {
-	return span{in.within(Period{Second(run.From), Second(run.To)}), state.Holds{state.HeldCPUs: run.Size.CPUs, state.HeldMemoryMiB: run.Size.MemoryMB}, recounted}
+	return span{in.within(Period{Second(run.From), Second(run.To)}), model.Holds{model.HeldCPUs: run.Size.CPUs, model.HeldMemoryMiB: run.Size.MemoryMB}, recounted}
 }
 
 // giveUp marks the bytes of the VMs that have left a host which is now unheard, or gone. It returns their rows for a period.
-func (q questions) giveUp(in Period, st *state.State, unheard map[id.Host]bool) (rows []row) {
+func (q questions) giveUp(in Period, st *store.View, unheard map[id.Host]bool) (rows []row) {
 	for h, open := range q {
 		gone := st.Ledger().Host(h) == nil
 		if gone || unheard[h] {

@@ -6,7 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // The lead always passes to the controller that has started last.
@@ -30,7 +31,7 @@ func TestRestartingTheControllersInTurnLeavesNoGap(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				w.run("brief")
 				time.Sleep(2 * time.Second)
-				w.change(state.Edit{DeleteVM: &state.VMRef{Name: "brief"}})
+				w.change(change.Edit{DeleteVM: &model.VMRef{Name: "brief"}})
 				for _, n := range c.order {
 					if c.orderly {
 						w.nodes[n].keeper.Finish(t.Context())

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -57,7 +57,7 @@ func (k *Keeper) recordLatest(ctx context.Context) {
 }
 
 // confirm proves that no later leader had been elected when it was called.
-func (k *Keeper) confirm(ctx context.Context, term uint64) (*state.State, error) {
+func (k *Keeper) confirm(ctx context.Context, term uint64) (*store.View, error) {
 	st, err := k.read(ctx)
 	if now, leads := k.Term(); err != nil || !leads || now != term {
 		return nil, errDeposed
@@ -150,8 +150,8 @@ func (k *Keeper) writeAfter(ctx context.Context, last sheet, h *handover, m *met
 	raised.add(earlier.Questions)
 	h.Open.add(raised)
 	h.noteFirstVMs(m, known.From)
-	booked, unheard := k.collection.book(h, own, m.scene.State)
-	others := slices.Concat(earlier.rows(), raised.strayRows(), booked, h.Open.giveUp(own, m.scene.State, unheard))
+	booked, unheard := k.collection.book(h, own, m.scene.View)
+	others := slices.Concat(earlier.rows(), raised.strayRows(), booked, h.Open.giveUp(own, m.scene.View, unheard))
 	for _, r := range booked {
 		for _, s := range r.spans {
 			next.reach = max(next.reach, next.From-s.From)

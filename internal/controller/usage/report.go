@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -46,17 +46,17 @@ type Query struct {
 	Tenant     id.Tenant
 	TenantName string
 	// After is the last page's Next, or zero.
-	After state.Asset
+	After model.Asset
 	Limit int
 }
 
 // Total is what one asset has used in a period.
 type Total struct {
-	state.Asset
+	model.Asset
 	// TenantName and Name are its last in the period, or before it. A VM that lived for under a second may have no name.
 	TenantName, Name string
-	// Seconds has each of its state.Holds, times the seconds for which it held that.
-	Seconds [len(state.Holds{})]uint64
+	// Seconds has each of its model.Holds, times the seconds for which it held that.
+	Seconds [len(model.Holds{})]uint64
 	// Unknown counts the seconds for which it is not known whether the VM ran.
 	Unknown    Second
 	Traffic    vm.Traffic
@@ -67,7 +67,7 @@ type Total struct {
 type Page struct {
 	Totals []Total
 	// Next is zero on the last page.
-	Next state.Asset
+	Next model.Asset
 	// Gaps are the times with no record, in order. Only the first page has them.
 	Gaps []Period
 	// Untold are the times in which a host may have run VMs that the report lacks. They are likewise in order, and on the first page.
@@ -92,7 +92,7 @@ func (v *View) Report(q Query) (page Page, _ error) {
 	}
 	sheets := slices.DeleteFunc(slices.Clone(v.own), func(s sheet) bool { return !bears(s) })
 	err := v.store.reading(sheets, func(files []*file) (err error) {
-		if q.After == (state.Asset{}) {
+		if q.After == (model.Asset{}) {
 			page.Gaps = gapsOf(files, holes(sheets, q.Period), q.Period)
 			if page.Untold, err = untoldIn(files, q.Period); err != nil {
 				return err
@@ -103,7 +103,7 @@ func (v *View) Report(q Query) (page Page, _ error) {
 		}
 		work, names := 0, namer{View: v, period: q.Period}
 		var unnamed error
-		start := slices.MaxFunc([]state.Asset{q.After, {Tenant: max(q.Tenant, id.Fleet+1)}}, state.Asset.Compare)
+		start := slices.MaxFunc([]model.Asset{q.After, {Tenant: max(q.Tenant, id.Fleet+1)}}, model.Asset.Compare)
 		err = mergeRows(files, start, func(r *row) bool {
 			if q.Tenant != 0 && r.Tenant != q.Tenant {
 				return false

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -13,7 +13,7 @@ import (
 
 // row is all that a sheet has of one asset. Its memory is used again for the next.
 type row struct {
-	state.Asset
+	model.Asset
 	tenantName, name []byte
 	spans            []span
 	counts           []count
@@ -22,7 +22,7 @@ type row struct {
 // span is a time in which an asset did not change.
 type span struct {
 	Period
-	holds    state.Holds
+	holds    model.Holds
 	evidence evidence
 }
 
@@ -42,7 +42,7 @@ type count struct {
 	incomplete bool
 }
 
-func (r *row) reset(a state.Asset) {
+func (r *row) reset(a model.Asset) {
 	*r = row{a, r.tenantName[:0], r.name[:0], r.spans[:0], r.counts[:0]}
 }
 
@@ -56,7 +56,7 @@ func rename[T string | []byte](r *row, tenantName, name T) {
 // addSpan joins a span to the last one, if it goes on from that.
 func (r *row) addSpan(s span) {
 	switch last := len(r.spans) - 1; {
-	case s.length() == 0 || s.holds == state.Holds{} && s.evidence == seen:
+	case s.length() == 0 || s.holds == model.Holds{} && s.evidence == seen:
 	case last >= 0 && r.spans[last].To == s.From && r.spans[last].holds == s.holds && r.spans[last].evidence == s.evidence:
 		r.spans[last].To = s.To
 	default:
@@ -169,7 +169,7 @@ func (r *row) parse(b []byte, base Second, written format) []byte {
 		from := base + Second(number())
 		return Period{from, from + Second(number())}
 	}
-	r.reset(state.Asset{VM: id.VM(number()), Tenant: id.Tenant(number()), Addr: policy.Addr(number())})
+	r.reset(model.Asset{VM: id.VM(number()), Tenant: id.Tenant(number()), Addr: policy.Addr(number())})
 	for _, text := range [...]*[]byte{&r.tenantName, &r.name} {
 		n := number()
 		*text, b = append(*text, b[:n]...), b[n:]

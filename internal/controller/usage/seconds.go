@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // A look at the state can come late, as on a machine that stalls. What it finds must still be dated by the log, and not by the look.
@@ -12,14 +12,14 @@ import (
 // seconds has the last state of each second of the log's since the last look, oldest first.
 type seconds struct {
 	mu     sync.Mutex
-	states []*state.State
+	states []*store.View
 }
 
 // lookAfter is the first look that could have seen a state.
-func lookAfter(s *state.State) Second { return SecondOf(s.Clock().Reached.Reading()) + 1 }
+func lookAfter(s *store.View) Second { return SecondOf(s.Clock().Reached.Reading()) + 1 }
 
 // Applied takes the frozen state after each batch of commands.
-func (k *Keeper) Applied(s *state.State) {
+func (k *Keeper) Applied(s *store.View) {
 	k.seconds.mu.Lock()
 	defer k.seconds.mu.Unlock()
 	kept := &k.seconds.states
@@ -31,10 +31,10 @@ func (k *Keeper) Applied(s *state.State) {
 }
 
 // take gives those up to the state that a look has found.
-func (s *seconds) take(found *state.State) (taken []*state.State) {
+func (s *seconds) take(found *store.View) (taken []*store.View) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.states = slices.DeleteFunc(s.states, func(one *state.State) bool {
+	s.states = slices.DeleteFunc(s.states, func(one *store.View) bool {
 		seen := one.Ledger().Version() <= found.Ledger().Version()
 		if seen {
 			taken = append(taken, one)
@@ -45,8 +45,8 @@ func (s *seconds) take(found *state.State) (taken []*state.State) {
 }
 
 // catchUp makes up for the looks that were missed before a time. It takes the hosts to have stayed as they were last seen.
-func (m *meter) catchUp(states []*state.State, now Second) {
-	if m.scene.State == nil || now > m.watched.To+longestBlink {
+func (m *meter) catchUp(states []*store.View, now Second) {
+	if m.scene.View == nil || now > m.watched.To+longestBlink {
 		return
 	}
 	for i, s := range states {

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -31,19 +31,19 @@ const (
 func SecondOf(t time.Time) Second { return Second(t.Unix()) }
 
 // When converts a date. No calendar reaches back to 1970.
-func When(cal state.Calendar, date time.Time) Second {
+func When(cal model.Calendar, date time.Time) Second {
 	if date.Unix() <= 0 {
 		return SecondOf(date)
 	}
-	return SecondOf(cal.When(state.DateOf(date)).Reading())
+	return SecondOf(cal.When(model.DateOf(date)).Reading())
 }
 
 // Date is the inverse of When.
-func (s Second) Date(cal state.Calendar) time.Time {
+func (s Second) Date(cal model.Calendar) time.Time {
 	if s <= 0 {
 		return time.Unix(int64(s), 0).UTC()
 	}
-	return cal.Date(state.TimeOf(time.Unix(int64(s), 0))).Time()
+	return cal.Date(model.TimeOf(time.Unix(int64(s), 0))).Time()
 }
 
 // Period includes its start, and not its end.

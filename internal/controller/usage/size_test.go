@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -21,19 +23,19 @@ func BenchmarkAMinuteOfARegion(b *testing.B) {
 		w.addHost(n + 1)
 	}
 	w.settle(id.Fleet)
-	quotas := state.DefaultQuotas()
+	quotas := model.DefaultQuotas()
 	quotas.VMs, quotas.CPUs, quotas.MemoryMiB = each, each, each*512
-	edit := func(of func(name string) state.Edit) {
-		edits := make([]state.Edit, each)
+	edit := func(of func(name string) change.Edit) {
+		edits := make([]change.Edit, each)
 		for i := range edits {
 			edits[i] = of(fmt.Sprint("worker-", i))
 		}
 		w.change(edits...)
 	}
-	create := func(name string) state.Edit { return state.Edit{CreateVM: &state.CreateVM{Name: name}} }
+	create := func(name string) change.Edit { return change.Edit{CreateVM: &change.CreateVM{Name: name}} }
 	var all []id.Tenant
 	for n := range tenants {
-		w.tenant = w.apply(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("customer-", n), Quotas: &quotas}}).Tenant
+		w.tenant = w.apply(apply.Command{CreateTenant: &apply.CreateTenant{Name: fmt.Sprint("customer-", n), Quotas: &quotas}}).Tenant
 		all = append(all, w.tenant)
 		edit(create)
 	}
@@ -50,14 +52,14 @@ func BenchmarkAMinuteOfARegion(b *testing.B) {
 	var m meter
 	var sheets []sheet
 	s, at := Open(b.TempDir(), quiet), hour
-	m.see(scene{State: w.frozen}, at)
+	m.see(scene{View: w.frozen}, at)
 	for b.Loop() {
 		for range minute {
 			w.tenant = all[r.IntN(tenants)]
-			edit(func(name string) state.Edit { return state.Edit{DeleteVM: &state.VMRef{Name: name}} })
+			edit(func(name string) change.Edit { return change.Edit{DeleteVM: &model.VMRef{Name: name}} })
 			edit(create)
 			at++
-			measure("looks", func() { m.see(scene{State: w.frozen}, at) })
+			measure("looks", func() { m.see(scene{View: w.frozen}, at) })
 		}
 		var counts []row
 		for a := range w.frozen.Assets() {

@@ -1,7 +1,8 @@
 package usage
 
 import (
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -9,12 +10,12 @@ import (
 // Until it rejoins after a restore, a host may run strays: VMs that were created, or moved there, after the backup.
 
 // straysOf stands for all that a host may have. It has no tenant, and its row says for which times the host has yet to list them.
-func straysOf(h id.Host) state.Asset { return state.Asset{VM: id.VM(h)} }
+func straysOf(h id.Host) model.Asset { return model.Asset{VM: id.VM(h)} }
 
-func isStrays(a state.Asset) bool { return a.Tenant == id.Fleet }
+func isStrays(a model.Asset) bool { return a.Tenant == id.Fleet }
 
 func (s scene) mayHaveStrays(h id.Host) bool {
-	return s.absent[h] == state.HostUnseen && s.Ledger().Restoring() && s.Ledger().MayHoldOldLease(s.Ledger().Host(h))
+	return s.absent[h] == model.HostUnseen && s.Ledger().Restoring() && s.Ledger().MayHoldOldLease(s.Ledger().Host(h))
 }
 
 // strayRows records that some questions are open.
@@ -30,7 +31,7 @@ func (q questions) strayRows() (rows []row) {
 }
 
 // listStrays books all that a host saw in a stay, and records that it has told of the time before told.
-func listStrays(s stay, o offer, told Second, st *state.State) []row {
+func listStrays(s stay, o offer, told Second, st *store.View) []row {
 	in := Period{s.From, s.To}
 	rows := []row{{Asset: s.asset()}}
 	var unlisted []Period
@@ -40,7 +41,7 @@ func listStrays(s stay, o offer, told Second, st *state.State) []row {
 			unlisted = append(unlisted, ran.Period)
 		} else if run.Name != "" || run.Size != (vm.Size{}) { // Any other may be a guest that has moved away.
 			tenant, _ := st.Tenant(run.Tenant)
-			ran.holds[state.HeldDiskMiB], ran.holds[state.HeldAddresses] = run.DiskMiB, 1
+			ran.holds[model.HeldDiskMiB], ran.holds[model.HeldAddresses] = run.DiskMiB, 1
 			if r.addSpan(ran); run.Name != "" {
 				rename(&r, tenant.Name, run.Name)
 			}
@@ -58,7 +59,7 @@ func listStrays(s stay, o offer, told Second, st *state.State) []row {
 
 // untoldIn returns the parts of a period for which some host has not listed its strays.
 func untoldIn(files []*file, in Period) (untold []Period, _ error) {
-	err := mergeRows(files, state.Asset{}, func(r *row) bool {
+	err := mergeRows(files, model.Asset{}, func(r *row) bool {
 		if !isStrays(r.Asset) {
 			return false
 		}

@@ -3,7 +3,8 @@ package replay
 import (
 	"fmt"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
@@ -22,25 +23,25 @@ func kindOf(c *workload.Change) Kind {
 }
 
 // edits compiles the workload's edits as the API would.
-func (r *recorder) edits(from []workload.Edit) []state.Edit {
-	edits := make([]state.Edit, len(from))
+func (r *recorder) edits(from []workload.Edit) []change.Edit {
+	edits := make([]change.Edit, len(from))
 	for i, e := range from {
-		group := func() state.GroupRef { return state.GroupRef{ID: r.groups[e.Group]} }
+		group := func() model.GroupRef { return model.GroupRef{ID: r.groups[e.Group]} }
 		switch e.Kind {
 		case workload.RuleAdd:
-			edits[i].AddRule = &state.AddRule{Group: group(), Rule: r.rule(e.Rule)}
+			edits[i].AddRule = &change.AddRule{Group: group(), Rule: r.rule(e.Rule)}
 		case workload.RuleRemove:
-			edits[i].RemoveRule = &state.RemoveRule{Group: group(), Rule: new(r.rule(e.Rule))}
+			edits[i].RemoveRule = &change.RemoveRule{Group: group(), Rule: new(r.rule(e.Rule))}
 		case workload.MemberAdd:
-			edits[i].AddMember = &state.Member{Group: group(), VM: state.VMRef{ID: r.vms[e.VM]}}
+			edits[i].AddMember = &change.Member{Group: group(), VM: model.VMRef{ID: r.vms[e.VM]}}
 		case workload.MemberRemove:
-			edits[i].RemoveMember = &state.Member{Group: group(), VM: state.VMRef{ID: r.vms[e.VM]}}
+			edits[i].RemoveMember = &change.Member{Group: group(), VM: model.VMRef{ID: r.vms[e.VM]}}
 		case workload.VMDelete:
-			edits[i].DeleteVM = &state.VMRef{ID: r.vms[e.VM]}
+			edits[i].DeleteVM = &model.VMRef{ID: r.vms[e.VM]}
 		default:
-			c := &state.CreateVM{Name: fmt.Sprint("load-", e.VM+1), Size: state.Size{CPUs: 1, MemoryMiB: vmMemoryMiB}, NoGroups: len(e.Groups) == 0}
+			c := &change.CreateVM{Name: fmt.Sprint("load-", e.VM+1), Size: model.Size{CPUs: 1, MemoryMiB: vmMemoryMiB}, NoGroups: len(e.Groups) == 0}
 			for _, g := range e.Groups {
-				c.Groups = append(c.Groups, state.GroupRef{ID: r.groups[g]})
+				c.Groups = append(c.Groups, model.GroupRef{ID: r.groups[g]})
 			}
 			edits[i].CreateVM = c
 		}
@@ -48,7 +49,7 @@ func (r *recorder) edits(from []workload.Edit) []state.Edit {
 	return edits
 }
 
-func (r *recorder) rule(from workload.Rule) state.RuleSpec {
+func (r *recorder) rule(from workload.Rule) model.RuleSpec {
 	rule := policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: 1<<16 - 1}
 	if from.Egress {
 		rule.Direction = policy.Egress
@@ -61,11 +62,11 @@ func (r *recorder) rule(from workload.Rule) state.RuleSpec {
 	} else {
 		rule.CIDR = policy.Prefix{Addr: policy.Addr(from.Net), Bits: from.Bits}
 	}
-	return state.RuleSpec{Rule: rule}
+	return model.RuleSpec{Rule: rule}
 }
 
 // learn notes the ids and addresses of the VMs that some edits have made.
-func (r *recorder) learn(edits []workload.Edit, made *state.Made) {
+func (r *recorder) learn(edits []workload.Edit, made *model.Made) {
 	n := 0
 	for _, e := range edits {
 		if e.Kind != workload.VMCreate || n == len(made.VMs) {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 )
 
@@ -103,7 +103,7 @@ func (f *Figures) measureRest(r *replica.Replica, profiles string) error {
 	return errors.Join(errs[:]...)
 }
 
-func contents(s *state.State) (sum fingerprint.Sum) {
+func contents(s *store.View) (sum fingerprint.Sum) {
 	const all = 1 << 30
 	for _, t := range s.Tenants("", all).Items {
 		groups := s.Groups(t.ID, "", all).Items

@@ -15,7 +15,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -41,11 +43,11 @@ type recorder struct {
 	now     time.Duration
 	err     error // the first
 
-	operator state.TokenID
+	operator model.TokenID
 	// These go by the world's indexes.
 	hosts   []id.Host
 	tenants []id.Tenant
-	tokens  []state.TokenID
+	tokens  []model.TokenID
 	groups  []id.Group
 	vms     []id.VM
 
@@ -105,20 +107,20 @@ func (r *recorder) step(changes *workload.Generator, drawn []*workload.Change) *
 	out, seen := &run{at: r.now}, r.version()
 	for _, c := range drawn {
 		out.counts[kindOf(c)]++
-		out.commands = append(out.commands, r.encode(state.Command{
+		out.commands = append(out.commands, r.encode(apply.Command{
 			Actor: r.tokens[c.Tenant], IdempotencyKey: fmt.Sprintf("%016x%010x", r.rng.Uint64(), r.rng.Uint64()>>24), Digest: r.rng.Uint64(), SentAfter: &seen,
-			Change: &state.Change{Tenant: r.tenants[c.Tenant], Edits: r.edits(c.Edits)},
+			Change: &change.Change{Tenant: r.tenants[c.Tenant], Edits: r.edits(c.Edits)},
 		}))
 	}
 	for _, c := range r.ago(ticksToBoot).created {
 		for _, report := range r.reportsOf(c.tenant, c.vms) {
 			out.counts[Report]++
-			out.commands = append(out.commands, r.encode(state.Command{Reports: []state.VMReport{report}}))
+			out.commands = append(out.commands, r.encode(apply.Command{Reports: []model.VMReport{report}}))
 		}
 	}
 	if advances := r.advances(); advances != nil {
 		out.counts[Floor] = len(advances)
-		out.commands = append(out.commands, r.encode(state.Command{Rollout: &rollout.Command{Advances: advances}}))
+		out.commands = append(out.commands, r.encode(apply.Command{Rollout: &rollout.Command{Advances: advances}}))
 	}
 	out.counts[Run] = min(len(out.commands), 1)
 
@@ -166,13 +168,13 @@ func (r *recorder) advances() (list []rollout.Advance) {
 }
 
 // reportsOf has the hosts say that those of some VMs run which still exist.
-func (r *recorder) reportsOf(t id.Tenant, vms []id.VM) (reports []state.VMReport) {
+func (r *recorder) reportsOf(t id.Tenant, vms []id.VM) (reports []model.VMReport) {
 	s := r.replica.State()
 	for _, key := range vms {
-		if v := s.VM(t, state.VMRef{ID: key}); v != nil {
-			sent := state.Sent{Session: s.Ledger().Host(v.Host).Latest, At: int64(time.Hour + r.now)}
+		if v := s.VM(t, model.VMRef{ID: key}); v != nil {
+			sent := model.Sent{Session: s.Ledger().Host(v.Host).Latest, At: int64(time.Hour + r.now)}
 			status := vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running, Instance: v.Instance(), Since: sent.At}
-			reports = append(reports, state.VMReport{Host: v.Host, Status: status, Sent: sent})
+			reports = append(reports, model.VMReport{Host: v.Host, Status: status, Sent: sent})
 		}
 	}
 	return reports
@@ -180,10 +182,10 @@ func (r *recorder) reportsOf(t id.Tenant, vms []id.VM) (reports []state.VMReport
 
 func (r *recorder) version() id.Version { return r.replica.State().Ledger().Version() }
 
-func (r *recorder) encode(c state.Command) []byte {
-	c.At = state.Time(epoch.Add(r.now).UnixMilli())
+func (r *recorder) encode(c apply.Command) []byte {
+	c.At = model.Time(epoch.Add(r.now).UnixMilli())
 	if c.Actor != 0 {
-		c.Request = state.RequestID{After: r.version(), Nonce: r.rng.Uint64() | 1}
+		c.Request = model.RequestID{After: r.version(), Nonce: r.rng.Uint64() | 1}
 	}
 	return c.Encode()
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/reachable"
@@ -24,7 +24,7 @@ func TestAHostsAddressInAClosedNetworkStaysClosedAsThatOpens(t *testing.T) {
 		p := w.hosts[0].agent
 		p.handle(func(now time.Time) { p.core.SetAddresses(now, []policy.Addr{network.Addr + 1}) })
 		w.pass(3 * time.Second)
-		w.administer(state.Command{DecideNetwork: &state.DecideNetwork{Prefix: network, Open: true}})
+		w.administer(apply.Command{DecideNetwork: &apply.DecideNetwork{Prefix: network, Open: true}})
 		if outside := w.truth.Outside(); !outside.Closes(network.Addr+1) || outside.Closes(network.Addr+2) {
 			t.Errorf("hosts are told %+v", outside)
 		}
@@ -94,7 +94,7 @@ func TestAHostThatMissesAnOpeningTakesNoCallAtANewAddressThere(t *testing.T) {
 		w.cutFor(3*time.Second, w.hosts[0])
 		gains(w, network.Addr+1)
 		takesCalls(t, w.hosts[0], file, network.Addr+1)
-		w.administer(state.Command{DecideNetwork: &state.DecideNetwork{Prefix: network, Open: true}})
+		w.administer(apply.Command{DecideNetwork: &apply.DecideNetwork{Prefix: network, Open: true}})
 		takesCallsOnceBarred(t, w, file, network.Addr+1, 3*timing.Lease)
 	})
 }

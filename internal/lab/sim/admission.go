@@ -6,7 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
@@ -32,7 +32,7 @@ type admission struct {
 
 // attempt is a client's one try at a change, through one controller.
 type attempt struct {
-	command *state.Command
+	command *apply.Command
 	encoded []byte
 	by      *admission
 	ticket  *scheduler.Ticket // nil if it was refused at once
@@ -47,7 +47,7 @@ func newAdmission(c *controller, salt uint64) *admission {
 	return &admission{Scheduler: scheduler.New(scheduler.Config{Salt: salt, Outpaced: func() bool { return false }}), c: c}
 }
 
-func (a *admission) submit(command *state.Command, encoded []byte) *attempt {
+func (a *admission) submit(command *apply.Command, encoded []byte) *attempt {
 	now, impact := a.c.clock(), command.Impact(a.c.replica.State())
 	w := a.c.w
 	d := w.demands[command.Change.Tenant]

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -17,9 +18,9 @@ import (
 func (w *world) createOn(h *host, userData string) id.VM {
 	t := w.tenants[0]
 	had := len(w.vmsOf(t.id))
-	w.send(t, draft{edits: []state.Edit{{CreateVM: &state.CreateVM{Host: h.id, UserData: userData, Groups: []state.GroupRef{{ID: t.groups[0]}}}}}})
+	w.send(t, draft{edits: []change.Edit{{CreateVM: &change.CreateVM{Host: h.id, UserData: userData, Groups: []model.GroupRef{{ID: t.groups[0]}}}}}})
 	w.await(2*time.Second, "a VM to be made", func() bool { return len(w.vmsOf(t.id)) > had })
-	return slices.MaxFunc(w.vmsOf(t.id), func(a, b *state.VM) int { return cmp.Compare(a.Placed, b.Placed) }).ID
+	return slices.MaxFunc(w.vmsOf(t.id), func(a, b *model.VM) int { return cmp.Compare(a.Placed, b.Placed) }).ID
 }
 
 // spacious is ideal, with enough VMs for some to be spared.

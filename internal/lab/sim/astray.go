@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 )
 
 // Halted is taken when a controller finds that its results are not the cluster's.
@@ -13,7 +13,7 @@ const Halted Path = "a controller halted"
 // astray is a controller whose memory fails at one command, which it then refuses. A restart mends that.
 type astray struct {
 	*controller
-	misreads func(*state.Command) bool
+	misreads func(*apply.Command) bool
 	// end is nil until it has misread one.
 	end func()
 }
@@ -22,7 +22,7 @@ type astray struct {
 func (w *world) misread(c *controller) {
 	if w.astray == nil && w.voters >= 3 && c.raft != nil {
 		anyKind := w.chance(0.5)
-		w.astray = &astray{controller: c, misreads: func(c *state.Command) bool { return !w.healing && (anyKind || c.Change != nil) }}
+		w.astray = &astray{controller: c, misreads: func(c *apply.Command) bool { return !w.healing && (anyKind || c.Change != nil) }}
 	}
 }
 
@@ -33,11 +33,11 @@ func (c *controller) asRead(commands [][]byte) [][]byte {
 		return commands
 	}
 	for i, encoded := range commands {
-		command, err := state.Decode(encoded)
+		command, err := apply.Decode(encoded)
 		c.w.must(err)
 		if a.misreads(command) {
 			a.end, commands = c.w.control("misread", c), slices.Clone(commands)
-			commands[i] = (&state.Command{Request: command.Request, CreateTenant: new(state.CreateTenant)}).Encode()
+			commands[i] = (&apply.Command{Request: command.Request, CreateTenant: new(apply.CreateTenant)}).Encode()
 			break
 		}
 	}

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 )
 
 func TestAControllerThatMisreadsHaltsAlone(t *testing.T) {
-	kinds := map[string]func(*state.Command) bool{
-		"change": func(c *state.Command) bool { return c.Change != nil },
-		"floor":  func(c *state.Command) bool { return c.Rollout != nil && len(c.Rollout.Advances) > 0 },
+	kinds := map[string]func(*apply.Command) bool{
+		"change": func(c *apply.Command) bool { return c.Change != nil },
+		"floor":  func(c *apply.Command) bool { return c.Rollout != nil && len(c.Rollout.Advances) > 0 },
 	}
 	for _, voters := range []int{3, 5} {
 		for role, find := range map[string]func(*world) *controller{"leader": (*world).leader, "follower": (*world).follower} {

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -19,16 +21,16 @@ const longestLife = 6 * time.Second
 func (w *world) timeOfDay() time.Time { return time.Unix(0, int64(w.now)) }
 
 // term gives a rule or a block an end, unless the life is zero.
-func (w *world) term(life time.Duration, r *record.Rule) state.Term {
+func (w *world) term(life time.Duration, r *record.Rule) model.Term {
 	if life == 0 {
-		return state.Term{}
+		return model.Term{}
 	}
-	return until(state.TimeOf(w.timeOfDay().Add(life)), life, r)
+	return until(model.TimeOf(w.timeOfDay().Add(life)), life, r)
 }
 
-func until(end state.Time, life time.Duration, r *record.Rule) state.Term {
+func until(end model.Time, life time.Duration, r *record.Rule) model.Term {
 	r.Expires, r.Life = record.Time(time.Duration(end)*time.Millisecond), life
-	return state.Term{Expires: state.Date(end)}
+	return model.Term{Expires: model.Date(end)}
 }
 
 func (w *world) allowFor(g id.Group, r policy.Rule, life time.Duration) (d draft) {
@@ -45,12 +47,12 @@ func recordBlock(op record.Op, b policy.Block) record.Edit {
 
 func (w *world) blockFor(b policy.Block, life time.Duration) draft {
 	e := recordBlock(record.AddRule, b)
-	list := &state.BlockList{Blocks: []state.BlockSpec{{Flows: b, Term: w.term(life, &e.Rule)}}, Shorten: true}
-	return draft{edits: []state.Edit{{AddBlocks: list}}, record: []record.Edit{e}}
+	list := &change.BlockList{Blocks: []model.BlockSpec{{Flows: b, Term: w.term(life, &e.Rule)}}, Shorten: true}
+	return draft{edits: []change.Edit{{AddBlocks: list}}, record: []record.Edit{e}}
 }
 
 func (d *draft) unblock(b policy.Block) {
-	d.edits = append(d.edits, state.Edit{RemoveBlocks: &state.BlockList{Blocks: []state.BlockSpec{{Flows: b}}}})
+	d.edits = append(d.edits, change.Edit{RemoveBlocks: &change.BlockList{Blocks: []model.BlockSpec{{Flows: b}}}})
 	d.record = append(d.record, recordBlock(record.RemoveRule, b))
 }
 
@@ -69,12 +71,12 @@ func (w *world) changeBlocksOrTerms(t *tenant) {
 		return
 	}
 	s, g := w.schedule, pick(w.schedule, t.groups...)
-	blocks := slices.Collect(w.truth.Blocks(t.id, state.BlockKey{}))
+	blocks := slices.Collect(w.truth.Blocks(t.id, model.BlockKey{}))
 	life := w.between(100*time.Millisecond, longestLife)
 	var d draft
 	switch {
 	case w.chance(0.5):
-		rules := append(slices.Clone(w.truth.Group(t.id, state.GroupRef{ID: g}).Rules), w.drawRule(t))
+		rules := append(slices.Clone(w.truth.Group(t.id, model.GroupRef{ID: g}).Rules), w.drawRule(t))
 		d = w.allowFor(g, pick(s, pick(s, rules...), w.drawRule(t)), pick(s, life, life, 0))
 	case w.rng.IntN(3) < len(blocks):
 		d.unblock(pick(s, blocks...).Flows)
@@ -85,16 +87,16 @@ func (w *world) changeBlocksOrTerms(t *tenant) {
 }
 
 // watchDeadlines is the daemon's loop of the same job, for one run of the process.
-func (c *controller) watchDeadlines(turns *state.ExpiryTurns) {
-	due := turns.Next(c.replica.State(), state.TimeOf(c.w.timeOfDay()))
+func (c *controller) watchDeadlines(turns *apply.ExpiryTurns) {
+	due := turns.Next(c.replica.State(), model.TimeOf(c.w.timeOfDay()))
 	if due != nil && c.leads() && !c.w.expiriesHeld {
-		c.propose((&state.Command{Expire: due}).Encode())
+		c.propose((&apply.Command{Expire: due}).Encode())
 	}
 	c.later(timing.Share, func() { c.watchDeadlines(turns) })
 }
 
 // recordExpiries records what the leader has removed by itself.
-func (w *world) recordExpiries(result *state.Result) {
+func (w *world) recordExpiries(result *model.Result) {
 	for _, r := range result.Records {
 		var d draft
 		for _, g := range r.Groups {

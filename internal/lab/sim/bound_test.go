@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -145,7 +146,7 @@ func TestAChangeOfWitnessesAddsToNoWait(t *testing.T) {
 				heal := w.slowThroughAChange(func(*host) {
 					for _, witness := range w.witnesses()[:off] {
 						w.lasting(20*time.Second, w.begin("declare-off", true, witness), witness.powerOff())
-						w.submit(state.Command{DeclareHostOff: &state.HostCommand{Host: witness.id}}, func(state.Result) {})
+						w.submit(apply.Command{DeclareHostOff: &apply.HostCommand{Host: witness.id}}, func(model.Result) {})
 					}
 				})
 				w.expectConfirmed(bound)
@@ -164,7 +165,7 @@ func (w *world) unseatMost(without *host) {
 			change.Seats = append(change.Seats, rollout.Seat{Host: h.id, Addr: h.endpoint()})
 		}
 	}
-	w.administer(state.Command{Rollout: &rollout.Command{Panel: change}})
+	w.administer(apply.Command{Rollout: &rollout.Command{Panel: change}})
 }
 
 // A deaf witness holds the old panel for 5 s. Its seats then acknowledge no fence, so only the other host's own early word counts.

@@ -9,6 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -77,7 +79,7 @@ func (c *controller) start() {
 		Self: replica.Peer(c.id), Salt: salt, WantStep: c.wantStep, WantRenew: c.wantRenew, WantTurn: c.wantTurn,
 		Lanes: w.lanes, RacksPerDeal: 1, EditionsPerTurn: w.editionsPerTurn,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
-		Present:  func() state.Present { return state.Present{Time: state.TimeOf(w.timeOfDay()), Guessed: w.clockStopped} },
+		Present:  func() model.Present { return model.Present{Time: model.TimeOf(w.timeOfDay()), Guessed: w.clockStopped} },
 		Advanced: c.advanced,
 		Behind:   func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
 		Pulled: func(now time.Time, from policy.Endpoint, relay id.Host, b []byte) bool {
@@ -95,7 +97,7 @@ func (c *controller) start() {
 		return
 	}
 	c.later(0, c.tick)
-	c.later(0, func() { c.watchDeadlines(new(state.ExpiryTurns)) })
+	c.later(0, func() { c.watchDeadlines(new(apply.ExpiryTurns)) })
 }
 
 // stop cuts the power, which loses the writes that were not synced.

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -50,8 +51,8 @@ func (w *world) countCrossings(via *controller) [3]int {
 		w.crossings(grant)
 		least[1] = min(least[1], w.crossings(swap))
 		least[0] = min(least[0], w.crossings(revocation))
-		least[2] = min(least[2], w.crossings(draft{edits: []state.Edit{{CreateVM: &state.CreateVM{Groups: []state.GroupRef{{ID: group}}}}}}))
-		deletion.deleteVM(slices.MaxFunc(w.vmsOf(w.tenants[0].id), func(a, b *state.VM) int { return cmp.Compare(a.Placed, b.Placed) }).ID)
+		least[2] = min(least[2], w.crossings(draft{edits: []change.Edit{{CreateVM: &change.CreateVM{Groups: []model.GroupRef{{ID: group}}}}}}))
+		deletion.deleteVM(slices.MaxFunc(w.vmsOf(w.tenants[0].id), func(a, b *model.VM) int { return cmp.Compare(a.Placed, b.Placed) }).ID)
 		w.crossings(deletion)
 	}
 	return least

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -32,7 +32,7 @@ func TestOnlyTheGrantsOfAForgottenTenantAreNoLongerOwed(t *testing.T) {
 			d.deleteVM(vm.ID)
 		}
 		for _, g := range gone.groups {
-			for _, r := range w.truth.Group(gone.id, state.GroupRef{ID: g}).Rules {
+			for _, r := range w.truth.Group(gone.id, model.GroupRef{ID: g}).Rules {
 				d.removeRule(g, r)
 			}
 		}

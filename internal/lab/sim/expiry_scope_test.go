@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -16,7 +18,7 @@ var toAnywhere = policy.Rule{Direction: policy.Egress, Proto: policy.AnyProto, H
 // caller is a VM in its tenant's second group, whose calls to a VM on another host depend only on its own egress rules.
 type caller struct {
 	tenant    *tenant
-	from, to  *state.VM
+	from, to  *model.VM
 	responder *host
 	// spare is a group that it is not in.
 	spare id.Group
@@ -26,11 +28,11 @@ func (w *world) caller() (c caller) {
 	c.responder, c.tenant = w.alone()
 	t := c.tenant
 	c.to = w.vmsOf(t.id)[0]
-	c.spare = w.administer(state.Command{Change: &state.Change{Tenant: t.id, Edits: []state.Edit{{CreateGroup: &state.CreateGroup{Name: "spare"}}}}}).Groups[0]
+	c.spare = w.administer(apply.Command{Change: &change.Change{Tenant: t.id, Edits: []change.Edit{{CreateGroup: &change.CreateGroup{Name: "spare"}}}}}).Groups[0]
 	t.groups = append(t.groups, c.spare)
-	w.send(t, draft{edits: []state.Edit{{CreateVM: &state.CreateVM{Groups: []state.GroupRef{{ID: t.groups[1]}}}}}})
+	w.send(t, draft{edits: []change.Edit{{CreateVM: &change.CreateVM{Groups: []model.GroupRef{{ID: t.groups[1]}}}}}})
 	w.pass(time.Second)
-	from := slices.DeleteFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.ID == c.to.ID })[0].ID
+	from := slices.DeleteFunc(w.vmsOf(t.id), func(v *model.VM) bool { return v.ID == c.to.ID })[0].ID
 	var d draft
 	d.moveVM(from, w.truth.Ledger().Panel().Seats[0].Host)
 	d.addRule(t.groups[0], fromOutside)

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -112,7 +113,7 @@ func (w *world) restore(*controller) {
 	}
 	w.restored, w.lone = true, nil
 	ends := []func(){w.begin("restore", true), w.begin("restore", true, w.hosts...)}
-	w.submit(state.Command{Restore: &state.Restore{Epoch: w.truth.Ledger().Epoch() + 2}}, func(state.Result) {
+	w.submit(apply.Command{Restore: &apply.Restore{Epoch: w.truth.Ledger().Epoch() + 2}}, func(model.Result) {
 		w.every(func() time.Duration { return watchEvery }, func() bool {
 			if w.truth.Ledger().Held() {
 				return true

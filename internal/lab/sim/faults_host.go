@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	agent "github.com/palisade-cloud/palisade/internal/host/agent/core"
@@ -274,7 +275,7 @@ func (w *world) declareOff(h *host) {
 	}
 	end, boot := w.begin("declare-off", true, h), h.powerOff()
 	w.after(w.spread(time.Millisecond, 3*time.Second), func() {
-		w.submit(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}}, func(state.Result) { w.lasting(w.length(), end, boot) })
+		w.submit(apply.Command{DeclareHostOff: &apply.HostCommand{Host: h.id}}, func(model.Result) { w.lasting(w.length(), end, boot) })
 	})
 }
 
@@ -294,10 +295,10 @@ func (w *world) shutOutFor(h *host, d time.Duration) {
 		record, _ := w.truth.Host(h.id)
 		restart := h.stopAgent()
 		h.key[0]++
-		w.submit(state.Command{EnrolHost: &state.EnrolHost{Name: record.Name, Zone: record.Zone, Rack: record.Rack, Key: h.key, Capacity: record.Capacity}}, func(state.Result) {
+		w.submit(apply.Command{EnrolHost: &apply.EnrolHost{Name: record.Name, Zone: record.Zone, Rack: record.Rack, Key: h.key, Capacity: record.Capacity}}, func(model.Result) {
 			restart()
 			end()
 		})
 	}
-	w.submit(state.Command{RevokeHost: &state.HostCommand{Host: h.id}}, func(state.Result) { w.after(d, enrol) })
+	w.submit(apply.Command{RevokeHost: &apply.HostCommand{Host: h.id}}, func(model.Result) { w.after(d, enrol) })
 }

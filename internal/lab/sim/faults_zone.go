@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -36,7 +37,7 @@ func (w *world) zoneName(n int) string {
 func (w *world) nameZones() {
 	for i, c := range w.controllers {
 		if addr := c.endpoint().String(); w.zones > 0 {
-			w.administer(state.Command{PutController: &state.Controller{Node: uint64(c.id), Name: c.name, APIAddr: addr, HostsAddr: addr, PeerAddr: addr, Zone: w.zoneName(i)}})
+			w.administer(apply.Command{PutController: &model.Controller{Node: uint64(c.id), Name: c.name, APIAddr: addr, HostsAddr: addr, PeerAddr: addr, Zone: w.zoneName(i)}})
 		}
 	}
 }

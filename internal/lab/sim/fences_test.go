@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -26,7 +27,7 @@ func TestAVouchOutlastsItsWitnesses(t *testing.T) {
 		"reboot":  func(_ *world, h *host) { h.powerOff()() },
 		"declared off": func(w *world, h *host) {
 			w.lasting(15*time.Second, w.begin("declare-off", true, h), h.powerOff())
-			w.submit(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}}, func(state.Result) {})
+			w.submit(apply.Command{DeclareHostOff: &apply.HostCommand{Host: h.id}}, func(model.Result) {})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,7 +99,7 @@ func TestAPanelThatIsRetiredMeanwhileAddsToNoWait(t *testing.T) {
 		}
 		w.pass(2 * time.Second)
 		w.deafenFor(20*time.Second, witness)
-		w.administer(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 11 << 24, Bits: 30}}})
+		w.administer(apply.Command{AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 11 << 24, Bits: 30}}})
 		w.await(2*timing.Lease, "a new panel", func() bool { return w.truth.Ledger().Panel().ID != panel })
 		w.pass(1500 * time.Millisecond)
 		if w.truth.Ledger().PreviousPanel().ID == 0 {
@@ -123,7 +124,7 @@ func TestAWitnessThatWasDeclaredOffVouchesOnlyOnceItIsBack(t *testing.T) {
 		for _, witness := range witnesses {
 			boot := witness.powerOff()
 			w.lasting(d, w.begin("declare-off", true, witness))
-			w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: witness.id}})
+			w.administer(apply.Command{DeclareHostOff: &apply.HostCommand{Host: witness.id}})
 			witness.tap = func(b []byte) {
 				if wire.KindOf(b) == wire.KindRequest {
 					witness.tap = nil

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -28,14 +29,14 @@ func missesADetachment(t *testing.T, seed uint64) {
 	w.act(w.startControllers, w.found, func() {
 		w.pass(recovery + time.Second)
 		tenant, h := w.tenants[0], w.ordinary()
-		vm := state.VMRef{ID: w.vmsOf(tenant.id)[0].ID}
+		vm := model.VMRef{ID: w.vmsOf(tenant.id)[0].ID}
 		// A rule that the seed drew could admit the answer as a new flow.
 		var allow draft
 		for _, g := range tenant.groups {
-			allow.edits = append(allow.edits, state.Edit{SetRules: &state.SetRules{Group: state.GroupRef{ID: g}}})
+			allow.edits = append(allow.edits, change.Edit{SetRules: &change.SetRules{Group: model.GroupRef{ID: g}}})
 		}
 		allow.addRule(tenant.groups[0], policy.Rule{Direction: policy.Egress, Proto: policy.UDP, Hi: 65535})
-		w.changeNow(tenant, append(allow.edits, state.Edit{Take: &state.Take{VM: &vm}})...)
+		w.changeNow(tenant, append(allow.edits, change.Edit{Take: &change.Take{VM: &vm}})...)
 		a := w.truth.FindVM(vm.ID).Floating
 		g := h.guests[slices.IndexFunc(h.guests, func(g *guest) bool { return g.ID == vm.ID })]
 		call := packet.Header{Src: g.Addr, Dst: outside, Proto: packet.UDP, SrcPort: 40000, DstPort: 53}
@@ -50,7 +51,7 @@ func missesADetachment(t *testing.T, seed uint64) {
 			w.fail(Progress, "an answer passed before its call")
 		}
 		g.port.Send(call.Append(nil, nil))
-		answeredAfter := func(missed ...state.Edit) bool {
+		answeredAfter := func(missed ...change.Edit) bool {
 			heal := w.net.sever([]*node{h.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
 			w.pass(2 * timing.Lease)
 			for _, e := range missed {
@@ -71,7 +72,7 @@ func missesADetachment(t *testing.T, seed uint64) {
 		if !answeredAfter() {
 			w.fail(Progress, "a snapshot ended a flow")
 		}
-		if answeredAfter(state.Edit{Detach: &a}, state.Edit{Attach: &state.Attach{Addr: a, VM: vm}}) {
+		if answeredAfter(change.Edit{Detach: &a}, change.Edit{Attach: &change.Attach{Addr: a, VM: vm}}) {
 			w.fail(Progress, "a flow outlived the detachment")
 		}
 	})

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -33,7 +34,7 @@ func (w *world) newHeavy(groups int) *heavy {
 func (l *heavy) addGroups() {
 	var d draft
 	for g := range l.groups {
-		d.edits = append(d.edits, state.Edit{CreateGroup: &state.CreateGroup{Name: fmt.Sprint("large-", g)}})
+		d.edits = append(d.edits, change.Edit{CreateGroup: &change.CreateGroup{Name: fmt.Sprint("large-", g)}})
 	}
 	l.send(l.tenant, d)
 	l.pass(timing.Renew)
@@ -56,12 +57,12 @@ func (l *heavy) replaceRules() {
 	own := 3000 + uint16(l.rounds)
 	d.addRule(l.tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: own, Hi: own}) // which concerns the host
 	for g := range l.groups {
-		set := &state.SetRules{Group: state.GroupRef{Name: fmt.Sprint("large-", g)}}
+		set := &change.SetRules{Group: model.GroupRef{Name: fmt.Sprint("large-", g)}}
 		for i := range 200 {
 			port, block := uint16(1000+i+l.rounds%2*200), policy.Prefix{Addr: 11 << 24, Bits: 8}
-			set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port, Hi: port, CIDR: block}})
+			set.Rules = append(set.Rules, model.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port, Hi: port, CIDR: block}})
 		}
-		d.edits = append(d.edits, state.Edit{SetRules: set})
+		d.edits = append(d.edits, change.Edit{SetRules: set})
 	}
 	l.send(l.tenant, d)
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -338,7 +338,7 @@ func (p *process) checkReports(datagram []byte) {
 		return
 	}
 	for _, s := range report.VMs {
-		if v := p.w.truth.FindVM(s.ID); p.w.placed(record.VM(s.ID), p.machine) && p.w.truth.ReportChanges(state.VMReport{Host: p.host.id, Status: s}) && !p.holds(v.Tenant) {
+		if v := p.w.truth.FindVM(s.ID); p.w.placed(record.VM(s.ID), p.machine) && p.w.truth.ReportChanges(model.VMReport{Host: p.host.id, Status: s}) && !p.holds(v.Tenant) {
 			p.w.fail(RunningIsLoaded, "%s reports VM %d without its tenant", p.name, s.ID)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -101,7 +101,7 @@ func TestAHostThatMissedForgottenEntriesLoadsNoTenantAgain(t *testing.T) {
 		clear(w.outcome.Paths)
 		for range 8 {
 			w.pass(kept / 2)
-			w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: other.id}})
+			w.administer(apply.Command{DeclareHostOff: &apply.HostCommand{Host: other.id}})
 		}
 		w.pass(2 * timing.Lease)
 		if paths := w.outcome.Paths; !paths[FellBehind] || paths[ResetUnderLease] {

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -137,7 +139,7 @@ func TestRemovedHostsCountForNothing(t *testing.T) {
 		for _, other := range gone {
 			other.powerOff()
 			w.hosts = slices.DeleteFunc(w.hosts, func(h *host) bool { return h == other })
-			w.administer(state.Command{RemoveHost: &state.HostCommand{Host: other.id}})
+			w.administer(apply.Command{RemoveHost: &apply.HostCommand{Host: other.id}})
 		}
 		w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
 		w.expectConfirmed(bound)
@@ -209,14 +211,14 @@ func placeAcrossACut(t *testing.T, pullTime time.Duration) {
 		others := slices.DeleteFunc(slices.Clone(w.hosts), func(other *host) bool { return other == h })
 		cordon := func(on bool) {
 			for _, other := range others {
-				w.administer(state.Command{CordonHost: &state.CordonHost{Host: other.id, Cordoned: on}})
+				w.administer(apply.Command{CordonHost: &apply.CordonHost{Host: other.id, Cordoned: on}})
 			}
 		}
 		cordon(true)
 		w.pass(time.Second)
 		w.cutOff(record.Partition, 20*time.Second, w.controllerNodes(nil), h)
 		h.pullTime = pullTime
-		create := func() *state.VM {
+		create := func() *model.VM {
 			before := len(w.vmsOf(tenant.id))
 			w.createVM(tenant)
 			w.await(time.Second, "a VM to be created", func() bool { return len(w.vmsOf(tenant.id)) > before })
@@ -230,7 +232,7 @@ func placeAcrossACut(t *testing.T, pullTime time.Duration) {
 		w.await(3*time.Second, "the VM to move or run", func() bool {
 			v := w.truth.FindVM(vm.ID)
 			status, _ := w.truth.Status(v)
-			return v.Host != h.id || pullTime == 0 && status == state.StatusRunning
+			return v.Host != h.id || pullTime == 0 && status == model.StatusRunning
 		})
 		h.pullTime = 0
 		w.expectConfirmed(time.Second)
@@ -255,7 +257,7 @@ func TestARevokedHostLosesItsLease(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		h := w.ordinary()
 		w.begin("revoke", true, h)
-		w.administer(state.Command{RevokeHost: &state.HostCommand{Host: h.id}})
+		w.administer(apply.Command{RevokeHost: &apply.HostCommand{Host: h.id}})
 		revoked := w.truth.Ledger().Version()
 		w.barrier()
 		w.await(bound, "its lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
@@ -386,7 +388,7 @@ func TestASlowHostThatLoadsHoldsABarrierNoLonger(t *testing.T) {
 		h.lag, h.loadTime = time.Second, 10*time.Second
 		w.lasting(8*time.Second, func() { h.lag, h.loadTime = 0, 0 })
 		w.lasting(20*time.Second, w.begin("slow", true, h))
-		w.send(tenant, draft{edits: []state.Edit{{CreateVM: &state.CreateVM{Host: h.id, NoGroups: true}}}})
+		w.send(tenant, draft{edits: []change.Edit{{CreateVM: &change.CreateVM{Host: h.id, NoGroups: true}}}})
 		w.await(time.Second, "the VM to be created", func() bool { return len(w.truth.waiting) == 0 })
 		w.expectConfirmed(bound)
 	})

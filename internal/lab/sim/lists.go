@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -95,7 +97,7 @@ func (w *world) changeList(t *tenant) {
 		w.swapList(&d, l.ID, l.Entries) // It may still be rolling out.
 	default:
 		w.swapList(&d, l.ID, w.drawEntries())
-		if rules := w.truth.Group(t.id, state.GroupRef{ID: g}).Rules; len(rules) > 0 && w.chance(0.2) {
+		if rules := w.truth.Group(t.id, model.GroupRef{ID: g}).Rules; len(rules) > 0 && w.chance(0.2) {
 			d.removeRule(g, pick(w.schedule, rules...))
 		}
 		d.then = func() { w.saw(ListSwapped) }
@@ -106,7 +108,7 @@ func (w *world) changeList(t *tenant) {
 func (w *world) makeList(t *tenant) {
 	w.lists.made++
 	sent, put := w.now, &change.PutList{Name: fmt.Sprint("list-", w.lists.made), Entries: w.drawEntries()}
-	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: []state.Edit{{PutList: put}}}}, func(r state.Result) {
+	w.submit(apply.Command{Change: &change.Change{Tenant: t.id, Edits: []change.Edit{{PutList: put}}}}, func(r model.Result) {
 		if r.Err == nil {
 			list := w.truth.List(t.id, put.Name).ID
 			w.lists.names[list] = put.Name
@@ -118,25 +120,25 @@ func (w *world) makeList(t *tenant) {
 // swapList is refused if the list has changed meanwhile. If that were a deletion, a put alone would make another list.
 func (w *world) swapList(d *draft, list id.Group, entries policy.Networks) {
 	l := w.truth.FindList(list)
-	d.edits = append(d.edits, state.Edit{PutList: &change.PutList{Name: l.Name, Entries: entries}, IfVersion: l.Version})
+	d.edits = append(d.edits, change.Edit{PutList: &change.PutList{Name: l.Name, Entries: entries}, IfVersion: l.Version})
 	d.record = append(d.record, w.listFacts(list, entries)...)
 }
 
 func (w *world) deleteList(d *draft, t *tenant, list id.Group) {
 	for _, g := range t.groups {
-		for _, r := range w.truth.Group(t.id, state.GroupRef{ID: g}).Rules {
+		for _, r := range w.truth.Group(t.id, model.GroupRef{ID: g}).Rules {
 			if r.Peer == list {
 				d.removeRule(g, r)
 			}
 		}
 	}
-	d.edits, d.record = append(d.edits, state.Edit{DeleteList: &change.DeleteList{Name: w.lists.names[list]}}), append(d.record, w.listFacts(list, nil)...)
+	d.edits, d.record = append(d.edits, change.Edit{DeleteList: &change.DeleteList{Name: w.lists.names[list]}}), append(d.record, w.listFacts(list, nil)...)
 	d.then = func() { w.saw(ListDeleted) }
 }
 
 // namingLists gives each rule's list by its name, as a request must.
-func (w *world) namingLists(edits []state.Edit) []state.Edit {
-	name := func(spec *state.RuleSpec) {
+func (w *world) namingLists(edits []change.Edit) []change.Edit {
+	name := func(spec *model.RuleSpec) {
 		if list, isList := w.lists.names[spec.Rule.Peer]; isList {
 			spec.Rule.Peer, spec.PeerName = 0, policy.ListMark+list
 		}
@@ -157,7 +159,7 @@ func (w *world) namingLists(edits []state.Edit) []state.Edit {
 	return edits
 }
 
-func (w *world) finalLists(s *state.State, t *tenant) (facts []record.Edit) {
+func (w *world) finalLists(s *store.View, t *tenant) (facts []record.Edit) {
 	for _, l := range s.Lists(t.id) {
 		facts = append(facts, w.listFacts(l.ID, l.Entries)...)
 	}

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
@@ -56,12 +58,12 @@ func RunLive(seed uint64, trace io.Writer) Outcome {
 }
 
 func (w *world) moveLive(t *tenant) {
-	vms := slices.DeleteFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.Reported != vm.Running })
+	vms := slices.DeleteFunc(w.vmsOf(t.id), func(v *model.VM) bool { return v.Reported != vm.Running })
 	if len(vms) == 0 || len(w.truth.waiting) >= maxWaiting {
 		return
 	}
-	move := &state.MoveVM{VM: state.VMRef{ID: pick(w.schedule, vms...).ID}, Host: pick(w.schedule, w.hosts...).id, Live: true}
-	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: []state.Edit{{MoveVM: move}}}}, func(r state.Result) {
+	move := &change.MoveVM{VM: model.VMRef{ID: pick(w.schedule, vms...).ID}, Host: pick(w.schedule, w.hosts...).id, Live: true}
+	w.submit(apply.Command{Change: &change.Change{Tenant: t.id, Edits: []change.Edit{{MoveVM: move}}}}, func(r model.Result) {
 		w.recordRescues(r.Version) // The VM may have got a new disk meanwhile, and is then moved at once.
 	})
 }
@@ -97,18 +99,18 @@ func (w *world) recordBindings(version id.Version) {
 func (w *world) awaitLiveMoves() {
 	w.await(time.Minute, "every live move to end", func() bool {
 		return !slices.ContainsFunc(w.tenants, func(t *tenant) bool {
-			return slices.ContainsFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.NextDisk != 0 || v.Second.Since != 0 })
+			return slices.ContainsFunc(w.vmsOf(t.id), func(v *model.VM) bool { return v.NextDisk != 0 || v.Second.Since != 0 })
 		})
 	})
 }
 
 // restartingDiscarded adds what a guest needs to run on after a move that discards its disk.
-func (w *world) restartingDiscarded(edits []state.Edit) []state.Edit {
+func (w *world) restartingDiscarded(edits []change.Edit) []change.Edit {
 	all := slices.Clip(edits)
 	for _, e := range edits {
 		if move := e.MoveVM; move != nil && move.LoseDisk {
 			if v := w.truth.FindVM(move.VM.ID); v != nil && v.Disk != 0 && v.Host != move.Host {
-				all = append(all, state.Edit{ResetDisk: &move.VM}, state.Edit{StartVM: &move.VM})
+				all = append(all, change.Edit{ResetDisk: &move.VM}, change.Edit{StartVM: &move.VM})
 			}
 		}
 	}

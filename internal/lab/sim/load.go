@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -26,15 +29,15 @@ type tenant struct {
 
 // draft is a change in the product's terms and in the checker's.
 type draft struct {
-	edits  []state.Edit
+	edits  []change.Edit
 	record []record.Edit
 	then   func() // if set, runs once it is logged
-	// These are as in state.Change.
+	// These are as in change.Change.
 	ifPolicy    id.Version
 	wholePolicy bool
 }
 
-func (w *world) vmsOf(t id.Tenant) []*state.VM { return w.truth.VMs(t, "", everything, nil).Items }
+func (w *world) vmsOf(t id.Tenant) []*model.VM { return w.truth.VMs(t, "", everything, nil).Items }
 
 func recordRule(r policy.Rule) record.Rule {
 	proto := record.Proto(r.Proto)
@@ -48,30 +51,30 @@ func recordRule(r policy.Rule) record.Rule {
 }
 
 func (d *draft) addRule(g id.Group, r policy.Rule) {
-	d.edits = append(d.edits, state.Edit{AddRule: &state.AddRule{Group: state.GroupRef{ID: g}, Rule: state.RuleSpec{Rule: r}}})
+	d.edits = append(d.edits, change.Edit{AddRule: &change.AddRule{Group: model.GroupRef{ID: g}, Rule: model.RuleSpec{Rule: r}}})
 	d.record = append(d.record, record.Edit{Op: record.AddRule, Group: record.Group(g), Rule: recordRule(r)})
 }
 
 func (d *draft) removeRule(g id.Group, r policy.Rule) {
-	d.edits = append(d.edits, state.Edit{RemoveRule: &state.RemoveRule{Group: state.GroupRef{ID: g}, Rule: &state.RuleSpec{Rule: r}}})
+	d.edits = append(d.edits, change.Edit{RemoveRule: &change.RemoveRule{Group: model.GroupRef{ID: g}, Rule: &model.RuleSpec{Rule: r}}})
 	d.record = append(d.record, record.Edit{Op: record.RemoveRule, Group: record.Group(g), Rule: recordRule(r)})
 }
 
 func (d *draft) deleteVM(vm id.VM) {
-	d.edits = append(d.edits, state.Edit{DeleteVM: &state.VMRef{ID: vm}})
+	d.edits = append(d.edits, change.Edit{DeleteVM: &model.VMRef{ID: vm}})
 	d.record = append(d.record, record.Edit{Op: record.DeleteVM, VM: record.VM(vm)})
 }
 
 func (d *draft) moveVM(vm id.VM, to id.Host) {
-	d.edits = append(d.edits, state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: vm}, Host: to, LoseDisk: true}})
+	d.edits = append(d.edits, change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{ID: vm}, Host: to, LoseDisk: true}})
 	d.record = append(d.record, record.Edit{Op: record.MoveVM, VM: record.VM(vm), Host: record.Host(to)})
 }
 
 func (d *draft) setMember(g id.Group, vm id.VM, in bool) {
-	member := &state.Member{Group: state.GroupRef{ID: g}, VM: state.VMRef{ID: vm}}
-	edit, op := state.Edit{RemoveMember: member}, record.RemoveMember
+	member := &change.Member{Group: model.GroupRef{ID: g}, VM: model.VMRef{ID: vm}}
+	edit, op := change.Edit{RemoveMember: member}, record.RemoveMember
 	if in {
-		edit, op = state.Edit{AddMember: member}, record.AddMember
+		edit, op = change.Edit{AddMember: member}, record.AddMember
 	}
 	d.edits, d.record = append(d.edits, edit), append(d.record, record.Edit{Op: op, Group: record.Group(g), VM: record.VM(vm)})
 }
@@ -96,7 +99,7 @@ func (w *world) drawRule(t *tenant) policy.Rule {
 
 func (w *world) send(t *tenant, d draft) {
 	sent := w.now
-	w.submit(state.Command{Change: &state.Change{Tenant: t.id, Edits: w.namingLists(w.restartingDiscarded(d.edits)), IfPolicy: d.ifPolicy, WholePolicy: d.wholePolicy}}, func(r state.Result) {
+	w.submit(apply.Command{Change: &change.Change{Tenant: t.id, Edits: w.namingLists(w.restartingDiscarded(d.edits)), IfPolicy: d.ifPolicy, WholePolicy: d.wholePolicy}}, func(r model.Result) {
 		if r.Err != nil {
 			return
 		}
@@ -116,7 +119,7 @@ func (w *world) send(t *tenant, d draft) {
 	})
 }
 
-func (w *world) created(vm *state.VM, groups []state.GroupRef) []record.Edit {
+func (w *world) created(vm *model.VM, groups []model.GroupRef) []record.Edit {
 	w.owners[vm.Addr] = append(w.owners[vm.Addr], vm.ID)
 	edits := []record.Edit{{Op: record.CreateVM, VM: record.VM(vm.ID), Addr: record.Addr(vm.Addr), Host: record.Host(vm.Host)}}
 	for _, g := range groups {
@@ -132,7 +135,7 @@ func (w *world) change(t *tenant) {
 	}
 	s, vms := w.schedule, w.vmsOf(t.id)
 	g := pick(s, t.groups...)
-	rules := w.truth.Group(t.id, state.GroupRef{ID: g}).Rules
+	rules := w.truth.Group(t.id, model.GroupRef{ID: g}).Rules
 	var d draft
 	switch draw := w.rng.IntN(128); {
 	case len(vms) == 0 || draw < 14:
@@ -191,7 +194,7 @@ func (w *world) moveOnOrOff(t *tenant, h *host) {
 
 // erase ends all of a tenant's facts, so that controllers and hosts forget it and must learn it anew.
 func (w *world) erase(t *tenant) (d draft) {
-	for b := range w.truth.Blocks(t.id, state.BlockKey{}) {
+	for b := range w.truth.Blocks(t.id, model.BlockKey{}) {
 		d.unblock(b.Flows)
 	}
 	for _, vm := range w.vmsOf(t.id) {
@@ -199,7 +202,7 @@ func (w *world) erase(t *tenant) (d draft) {
 		w.after(w.spread(time.Millisecond, 3*time.Second), func() { w.createVM(t) })
 	}
 	for _, g := range t.groups {
-		for _, r := range w.truth.Group(t.id, state.GroupRef{ID: g}).Rules {
+		for _, r := range w.truth.Group(t.id, model.GroupRef{ID: g}).Rules {
 			var again draft
 			d.removeRule(g, r)
 			again.addRule(g, r)
@@ -225,7 +228,7 @@ func (w *world) revoke(t *tenant, g id.Group, r policy.Rule) {
 		w.after(w.spread(time.Millisecond, time.Second), func() {
 			// With another revocation in the same change, packets show whether it has taken effect.
 			if other := pick(w.schedule, t.groups...); other != g {
-				for _, r := range some(w.schedule, 2, w.truth.Group(t.id, state.GroupRef{ID: other}).Rules) {
+				for _, r := range some(w.schedule, 2, w.truth.Group(t.id, model.GroupRef{ID: other}).Rules) {
 					again.removeRule(other, r)
 				}
 			}
@@ -237,14 +240,14 @@ func (w *world) revoke(t *tenant, g id.Group, r policy.Rule) {
 }
 
 func (w *world) createVM(t *tenant) {
-	create := &state.CreateVM{}
+	create := &change.CreateVM{}
 	if w.live != nil {
 		create.Image = guestImage
 	}
 	for _, g := range some(w.schedule, 1+w.rng.IntN(2), t.groups) {
-		create.Groups = append(create.Groups, state.GroupRef{ID: g})
+		create.Groups = append(create.Groups, model.GroupRef{ID: g})
 	}
-	w.send(t, draft{edits: []state.Edit{{CreateVM: create}}})
+	w.send(t, draft{edits: []change.Edit{{CreateVM: create}}})
 }
 
 // read asks any controller for a group's rules.
@@ -262,8 +265,8 @@ func (w *world) read(t *tenant) {
 	})
 }
 
-func ruleFacts(s *state.State, t id.Tenant, g id.Group) (facts []record.Edit) {
-	if group := s.Group(t, state.GroupRef{ID: g}); group != nil {
+func ruleFacts(s *store.View, t id.Tenant, g id.Group) (facts []record.Edit) {
+	if group := s.Group(t, model.GroupRef{ID: g}); group != nil {
 		for _, r := range group.Rules {
 			facts = append(facts, record.Edit{Op: record.AddRule, Group: record.Group(g), Rule: recordRule(r)})
 		}
@@ -271,7 +274,7 @@ func ruleFacts(s *state.State, t id.Tenant, g id.Group) (facts []record.Edit) {
 	return facts
 }
 
-func final(s *state.State, t *tenant) record.Final {
+func final(s *store.View, t *tenant) record.Final {
 	var facts []record.Edit
 	for _, g := range t.groups {
 		facts = slices.Concat(facts, ruleFacts(s, t.id, g))
@@ -282,7 +285,7 @@ func final(s *state.State, t *tenant) record.Final {
 			facts = append(facts, record.Edit{Op: record.AddMember, VM: record.VM(vm.ID), Group: record.Group(g)})
 		}
 	}
-	for b := range s.Blocks(t.id, state.BlockKey{}) {
+	for b := range s.Blocks(t.id, model.BlockKey{}) {
 		facts = append(facts, recordBlock(record.AddRule, b.Flows))
 	}
 	return record.Final{Tenant: record.Tenant(t.id), Facts: facts}

@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -16,12 +17,12 @@ import (
 // addGroups gives a tenant so many more groups of 200 rules, or 3.2 KB, each. They are egress rules, which every host is sent.
 func (w *world) addGroups(tenant *tenant, groups int) {
 	for i := range groups {
-		g := &state.CreateGroup{Name: fmt.Sprint("unused-", i)}
+		g := &change.CreateGroup{Name: fmt.Sprint("unused-", i)}
 		for _, e := range bulk(tenant, 200, true).edits {
 			e.AddRule.Rule.Rule.Direction = policy.Egress
 			g.Rules = append(g.Rules, e.AddRule.Rule)
 		}
-		w.send(tenant, draft{edits: []state.Edit{{CreateGroup: g}}})
+		w.send(tenant, draft{edits: []change.Edit{{CreateGroup: g}}})
 		w.pass(timing.Retry)
 	}
 }
@@ -90,8 +91,8 @@ func TestALoadWaitsForNoUserData(t *testing.T) {
 		w.evict(tenant, h)
 		end := w.begin("scripted", true, h)
 		h.losesDatagram = func(b []byte) bool { return wire.KindOf(b) == wire.KindParts && len(b) > wire.PartSize }
-		create := &state.CreateVM{Host: h.id, Groups: []state.GroupRef{{ID: tenant.groups[0]}}, UserData: strings.Repeat("x", state.MaxUserData)}
-		w.send(tenant, draft{edits: []state.Edit{{CreateVM: create}}})
+		create := &change.CreateVM{Host: h.id, Groups: []model.GroupRef{{ID: tenant.groups[0]}}, UserData: strings.Repeat("x", model.MaxUserData)}
+		w.send(tenant, draft{edits: []change.Edit{{CreateVM: create}}})
 		w.await(250*time.Millisecond, "the tenant to be loaded", func() bool { return h.holds(tenant.id) })
 		h.losesDatagram = nil
 		end()

@@ -4,7 +4,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -58,11 +59,11 @@ func (w *world) rename(t *tenant) {
 	if len(vms) == 0 || len(w.truth.waiting) >= maxWaiting {
 		return
 	}
-	var edits []state.Edit
-	if last := w.truth.VM(t.id, state.VMRef{Name: name}); last != nil {
-		edits = append(edits, state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: last.ID}, Name: new("was-" + last.ID.String())}})
+	var edits []change.Edit
+	if last := w.truth.VM(t.id, model.VMRef{Name: name}); last != nil {
+		edits = append(edits, change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: last.ID}, Name: new("was-" + last.ID.String())}})
 	}
-	edits = append(edits, state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: pick(w.schedule, vms...).ID}, Name: &name}})
+	edits = append(edits, change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: pick(w.schedule, vms...).ID}, Name: &name}})
 	w.send(t, draft{edits: edits, then: func() {
 		for _, e := range edits {
 			w.names.changed[e.UpdateVM.VM.ID] = w.truth.Ledger().Version()
@@ -137,7 +138,7 @@ func (m *machine) checkAnswer(t id.Tenant, name names.Name, a policy.Addr) {
 // checkAbsence is checkAnswer for a VM's name that is said not to exist.
 func (m *machine) checkAbsence(t id.Tenant, name names.Name) {
 	w := m.w
-	holder := w.truth.VM(t, state.VMRef{Name: name.Text})
+	holder := w.truth.VM(t, model.VMRef{Name: name.Text})
 	if holder == nil || w.truth.Ledger().Held() || m.wildUntil > w.now {
 		return
 	}

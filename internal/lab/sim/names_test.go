@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -31,7 +32,7 @@ func TestASnapshotPutsANameInDoubtOnlyIfItHidesARename(t *testing.T) {
 					v, book := w.vmsOf(l.tenant.id)[0], w.names.books[l.host.machine]
 					name := names.Name{Text: "db"}
 					rename := func(to string) {
-						w.send(l.tenant, draft{edits: []state.Edit{{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: v.ID}, Name: &to}}}})
+						w.send(l.tenant, draft{edits: []change.Edit{{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: v.ID}, Name: &to}}}})
 					}
 					rename(name.Text)
 					w.pass(timing.Renew)
@@ -62,7 +63,7 @@ func TestAnAgentTrustsItsSavedNamesOnlyIfTheyHaveEveryRename(t *testing.T) {
 				l := w.newHeavy(1)
 				v, m, name := w.vmsOf(l.tenant.id)[0], l.host.machine, names.Name{Text: "db"}
 				rename := func(to string) {
-					w.send(l.tenant, draft{edits: []state.Edit{{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: v.ID}, Name: &to}}}})
+					w.send(l.tenant, draft{edits: []change.Edit{{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: v.ID}, Name: &to}}}})
 					w.pass(timing.Renew)
 				}
 				rename(name.Text)

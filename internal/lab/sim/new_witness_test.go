@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 )
 
 // The only way to the controllers is a witness that was seated during the cut, by an update that must be pulled.
@@ -15,7 +15,7 @@ func TestAHostPullsThroughAWitnessThatItHasNotHeardOf(t *testing.T) {
 		w.pass(time.Second)
 		end, boot := w.begin("declare-off", true, late), late.powerOff()
 		w.pass(4 * time.Second)
-		w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: late.id}})
+		w.administer(apply.Command{DeclareHostOff: &apply.HostCommand{Host: late.id}})
 		w.await(20*time.Second, "a smaller panel", func() bool { return !w.truth.Ledger().Panel().Has(late.id) })
 		w.pass(recovery)
 

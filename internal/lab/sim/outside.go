@@ -3,7 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -24,7 +25,7 @@ func (w *world) drawOutside() policy.Addr {
 }
 
 func (w *world) decideNetwork(p policy.Prefix, open bool) {
-	w.submit(state.Command{DecideNetwork: &state.DecideNetwork{Prefix: p, Open: open}}, func(r state.Result) {
+	w.submit(apply.Command{DecideNetwork: &apply.DecideNetwork{Prefix: p, Open: open}}, func(r model.Result) {
 		w.tracef("v%d makes %s open: %t", r.Version, p, open)
 		w.rec.Networks = append(w.rec.Networks, record.NetworkChange{
 			Network: record.Prefix{Addr: record.Addr(p.Addr), Bits: p.Bits}, Open: open, Version: record.Version(r.Version), Sent: w.now, Confirmed: record.Forever,
@@ -36,7 +37,7 @@ func (w *world) decideNetwork(p policy.Prefix, open bool) {
 // would hide a fault in the barriers: the closure of a pool's block before hosts know the pool, and a floating address's rest.
 func (w *world) playOperator() {
 	w.decideNetwork(policy.PrivateBlocks[0], true)
-	w.submit(state.Command{SetNetwork: &state.SetNetwork{FloatingRest: new(time.Duration)}}, func(state.Result) {})
+	w.submit(apply.Command{SetNetwork: &apply.SetNetwork{FloatingRest: new(time.Duration)}}, func(model.Result) {})
 	open := false
 	w.every(func() time.Duration { return w.between(time.Second, 15*time.Second) }, func() bool {
 		if !w.healing {

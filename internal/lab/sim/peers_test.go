@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -32,7 +32,7 @@ func TestAHostFindsReplacedControllersThroughItsPeers(t *testing.T) {
 					if test.restores {
 						w.restore(nil)
 						w.pass(timing.Lease)
-						w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}})
+						w.administer(apply.Command{DeclareHostOff: &apply.HostCommand{Host: h.id}})
 						w.await(4*timing.Lease, "the hold to end", func() bool { return !w.truth.Ledger().Held() })
 					}
 				})()

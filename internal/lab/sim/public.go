@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -37,7 +38,7 @@ func RunPublic(seed uint64, trace io.Writer) Outcome {
 			}
 			w.send(t, d)
 			if vms := w.vmsOf(t.id); len(vms) > 0 {
-				w.send(t, draft{edits: []state.Edit{{Take: &state.Take{VM: &state.VMRef{ID: vms[0].ID}}}}})
+				w.send(t, draft{edits: []change.Edit{{Take: &change.Take{VM: &model.VMRef{ID: vms[0].ID}}}}})
 			}
 		}
 		w.every(func() time.Duration { return w.between(time.Second, 15*time.Second) }, func() bool {

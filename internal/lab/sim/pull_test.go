@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -77,7 +78,7 @@ func TestAnUpdateWaitsForNoListOfVMs(t *testing.T) {
 		h, tenant := w.ordinary(), w.tenants[0]
 		end := w.begin("scripted", true, h)
 		h.pullTime = 10 * time.Second
-		w.send(tenant, draft{edits: []state.Edit{{RebootVM: &state.VMRef{ID: w.vmsOf(tenant.id)[0].ID}}}})
+		w.send(tenant, draft{edits: []change.Edit{{RebootVM: &model.VMRef{ID: w.vmsOf(tenant.id)[0].ID}}}})
 		w.pass(3 * timing.Renew)
 		h.pullTime = 0
 		w.send(tenant, bulk(tenant, 150, true))
@@ -94,9 +95,9 @@ func (w *world) withUserData(h *host, count int) (check func()) {
 	t := w.tenants[0]
 	for i := range count {
 		text := fmt.Sprint(len(w.rec.Changes), "-", i)
-		create := &state.CreateVM{Host: h.id, Groups: []state.GroupRef{{ID: t.groups[0]}}, SSHKeys: []string{"ssh-ed25519 " + text}}
-		create.UserData = text + strings.Repeat("x", state.MaxUserData-len(text))
-		w.send(t, draft{edits: []state.Edit{{CreateVM: create}}})
+		create := &change.CreateVM{Host: h.id, Groups: []model.GroupRef{{ID: t.groups[0]}}, SSHKeys: []string{"ssh-ed25519 " + text}}
+		create.UserData = text + strings.Repeat("x", model.MaxUserData-len(text))
+		w.send(t, draft{edits: []change.Edit{{CreateVM: create}}})
 		w.pass(timing.Retry)
 	}
 	w.pass(timing.Late)
@@ -137,7 +138,7 @@ func TestARebootBringsAPartitionedHostNoUserDataAgain(t *testing.T) {
 		h.lag = 40 * time.Millisecond
 		w.pass(3 * time.Second)
 		was := h.guests[len(h.guests)-1].Spec
-		w.send(tenant, draft{edits: []state.Edit{{RebootVM: &state.VMRef{ID: was.ID}}}})
+		w.send(tenant, draft{edits: []change.Edit{{RebootVM: &model.VMRef{ID: was.ID}}}})
 		w.await(1500*time.Millisecond, "the VM to boot again", func() bool {
 			return slices.ContainsFunc(h.guests, func(g *guest) bool { return g.ID == was.ID && g.Boot > was.Boot })
 		})

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -40,7 +41,7 @@ func TestTheLeaderIsToldAgainOfAnAcknowledgementThatItMissed(t *testing.T) {
 // giveTenant has a host that lacks the first tenant given one of its VMs, and returns once that is logged.
 func (w *world) giveTenant(h *host) id.Version {
 	before := len(w.rec.Changes)
-	w.send(w.tenants[0], draft{edits: []state.Edit{{CreateVM: &state.CreateVM{Host: h.id, Groups: []state.GroupRef{{ID: w.tenants[0].groups[0]}}}}}})
+	w.send(w.tenants[0], draft{edits: []change.Edit{{CreateVM: &change.CreateVM{Host: h.id, Groups: []model.GroupRef{{ID: w.tenants[0].groups[0]}}}}}})
 	for end := w.now.Add(timing.Renew); len(w.rec.Changes) == before && w.now < end; {
 		w.pass(timing.Step / 10)
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -86,7 +86,7 @@ func TestAWaivedGrantIsWaitedOut(t *testing.T) {
 		if !w.outcome.Paths[Waived] {
 			w.fail(Progress, "no version was waived")
 		}
-		w.administer(state.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: h.id, Session: h.agent.core.Status().Session}}}})
+		w.administer(apply.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: h.id, Session: h.agent.core.Status().Session}}}})
 		w.await(bound, "the change to be confirmed", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
 		h.pullTime = 0
 	})

@@ -8,20 +8,22 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // passThrough enrols a host that never starts, and removes it again.
 func (w *world) passThrough(*host) {
 	name := fmt.Sprint("visitor-", w.rng.Uint32())
-	enrol := &state.EnrolHost{Name: name, Key: state.HashToken(name), Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}
-	w.submit(state.Command{EnrolHost: enrol}, func(r state.Result) { w.dismiss(&state.HostCommand{Host: r.Host}) })
+	enrol := &apply.EnrolHost{Name: name, Key: model.HashToken(name), Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}}
+	w.submit(apply.Command{EnrolHost: enrol}, func(r model.Result) { w.dismiss(&apply.HostCommand{Host: r.Host}) })
 }
 
 // dismiss tries until the host is gone. A restore between its two commands has the second refused.
-func (w *world) dismiss(visitor *state.HostCommand) {
-	w.submit(state.Command{DeclareHostOff: visitor}, func(state.Result) {
-		w.submit(state.Command{RemoveHost: visitor}, func(state.Result) {
+func (w *world) dismiss(visitor *apply.HostCommand) {
+	w.submit(apply.Command{DeclareHostOff: visitor}, func(model.Result) {
+		w.submit(apply.Command{RemoveHost: visitor}, func(model.Result) {
 			w.saw(HostRemoved)
 			if w.truth.Ledger().Host(visitor.Host) != nil {
 				w.dismiss(visitor)

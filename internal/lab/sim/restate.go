@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -22,17 +24,17 @@ func (w *world) keepRules(t *tenant, kept id.Group) {
 	tenant, _ := w.truth.Tenant(t.id)
 	d := draft{ifPolicy: tenant.PolicyVersion, wholePolicy: true}
 	for _, g := range t.groups {
-		set := &state.SetRules{Group: state.GroupRef{ID: g}}
+		set := &change.SetRules{Group: model.GroupRef{ID: g}}
 		group := w.truth.Group(t.id, set.Group)
 		for i, r := range group.Rules {
 			op, recorded := record.RemoveRule, recordRule(r)
 			if g == kept || i > 0 {
-				op, set.Rules = record.AddRule, append(set.Rules, state.RuleSpec{Rule: r, Term: until(group.Expires(r), longestLife, &recorded)})
+				op, set.Rules = record.AddRule, append(set.Rules, model.RuleSpec{Rule: r, Term: until(group.Expires(r), longestLife, &recorded)})
 			}
 			d.record = append(d.record, record.Edit{Op: op, Group: record.Group(g), Rule: recorded})
 		}
 		if g != kept {
-			d.edits = append(d.edits, state.Edit{SetRules: set})
+			d.edits = append(d.edits, change.Edit{SetRules: set})
 		}
 	}
 	w.send(t, d)
@@ -40,7 +42,7 @@ func (w *world) keepRules(t *tenant, kept id.Group) {
 
 // keepGroup replaces a VM's list of groups with one of them.
 func (w *world) keepGroup(t *tenant, vm id.VM, kept id.Group) {
-	d := draft{edits: []state.Edit{{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: vm}, Groups: &[]state.GroupRef{{ID: kept}}}}}}
+	d := draft{edits: []change.Edit{{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: vm}, Groups: &[]model.GroupRef{{ID: kept}}}}}}
 	for _, g := range t.groups {
 		op := record.RemoveMember
 		if g == kept {
@@ -73,7 +75,7 @@ func (w *world) drainTwice(h *host) {
 	var moved []id.VM
 	drain := func(then func()) {
 		sent := w.now
-		w.submit(state.Command{DrainHost: &state.DrainHost{Host: h.id}}, func(r state.Result) {
+		w.submit(apply.Command{DrainHost: &apply.DrainHost{Host: h.id}}, func(r model.Result) {
 			if r.Err == nil {
 				moved = append(moved, r.VMs...)
 				w.recordDrain(sent, r.Version, moved)
@@ -84,7 +86,7 @@ func (w *world) drainTwice(h *host) {
 	drain(w.soon(func() {
 		drain(func() {
 			w.after(0, func() {
-				w.submit(state.Command{CordonHost: &state.CordonHost{Host: h.id}}, func(state.Result) { w.truth.draining = false })
+				w.submit(apply.Command{CordonHost: &apply.CordonHost{Host: h.id}}, func(model.Result) { w.truth.draining = false })
 			})
 		})
 	}))

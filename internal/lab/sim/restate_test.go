@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -33,7 +33,7 @@ func (w *world) alone() (*host, *tenant) {
 	}
 	d.setMember(t.groups[1], w.vmsOf(t.id)[0].ID, false)
 	for _, g := range t.groups {
-		for _, r := range w.truth.Group(t.id, state.GroupRef{ID: g}).Rules {
+		for _, r := range w.truth.Group(t.id, model.GroupRef{ID: g}).Rules {
 			d.removeRule(g, r)
 		}
 	}

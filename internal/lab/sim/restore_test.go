@@ -8,6 +8,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -33,7 +36,7 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 			w.bring(tenant, hosts[i])
 			w.pass(time.Second)
 		}
-		w.changeNow(w.tenants[0], state.Edit{Take: &state.Take{VM: &state.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}}})
+		w.changeNow(w.tenants[0], change.Edit{Take: &change.Take{VM: &model.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}}})
 		var backup bytes.Buffer
 		w.must(w.truth.Snapshot()(&backup))
 		since(w, hosts[0], hosts[1])
@@ -48,7 +51,7 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 		start, v := c.halt(false), restored.Ledger().Version()
 		c.disk.Data, w.truth.Live, w.truth.log, w.truth.results = memory.Seed(backup.Bytes()), restored, w.truth.log[:v], w.truth.results[:v]
 		start()
-		w.administer(state.Command{Restore: &state.Restore{Epoch: restored.Ledger().Epoch() + 2, Revision: revision.Current}})
+		w.administer(apply.Command{Restore: &apply.Restore{Epoch: restored.Ledger().Epoch() + 2, Revision: revision.Current}})
 		for _, h := range w.hosts {
 			h.owes = debts{}
 		}
@@ -66,8 +69,8 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 	}
 }
 
-func (w *world) changeNow(t *tenant, edits ...state.Edit) {
-	w.administer(state.Command{Change: &state.Change{Tenant: t.id, Edits: edits}})
+func (w *world) changeNow(t *tenant, edits ...change.Edit) {
+	w.administer(apply.Command{Change: &change.Change{Tenant: t.id, Edits: edits}})
 	w.await(timing.Lease, "a change to be enforced", func() bool { return w.truth.Settled(t.id) })
 }
 
@@ -85,7 +88,7 @@ func (w *world) expectServing(h *host, t *tenant, want bool) {
 		}
 		w.pass(10 * time.Millisecond)
 	}
-	if status, _ := w.truth.Status(w.vmsOf(t.id)[0]); status == state.StatusRunning != want {
+	if status, _ := w.truth.Status(w.vmsOf(t.id)[0]); status == model.StatusRunning != want {
 		w.fail(Progress, "the VM on %s is shown as %s", h.name, status)
 	}
 }
@@ -94,17 +97,17 @@ func withholds(w *world, first, _ *host) { w.expectServing(first, w.tenants[0], 
 
 func TestAFloatingAddressThatLeftAfterTheBackupIsNotServedInTheHold(t *testing.T) {
 	restoreStory(t, func(w *world, _, _ *host) {
-		w.changeNow(w.tenants[0], state.Edit{Detach: new(w.vmsOf(w.tenants[0].id)[0].Floating)})
+		w.changeNow(w.tenants[0], change.Edit{Detach: new(w.vmsOf(w.tenants[0].id)[0].Floating)})
 	}, withholds)
 }
 
 func TestAFloatingAddressThatAnotherTenantTookAfterTheBackupIsServedByOneHost(t *testing.T) {
 	restoreStory(t, func(w *world, _, _ *host) {
 		a, next := w.vmsOf(w.tenants[0].id)[0].Floating, w.tenants[1]
-		w.changeNow(next, state.Edit{Take: &state.Take{}}) // the pool's other address
-		w.changeNow(w.tenants[0], state.Edit{Detach: &a}, state.Edit{Release: &a})
-		w.administer(state.Command{SetNetwork: &state.SetNetwork{FloatingRest: new(time.Duration)}})
-		w.changeNow(next, state.Edit{Take: &state.Take{VM: &state.VMRef{ID: w.vmsOf(next.id)[0].ID}}})
+		w.changeNow(next, change.Edit{Take: &change.Take{}}) // the pool's other address
+		w.changeNow(w.tenants[0], change.Edit{Detach: &a}, change.Edit{Release: &a})
+		w.administer(apply.Command{SetNetwork: &apply.SetNetwork{FloatingRest: new(time.Duration)}})
+		w.changeNow(next, change.Edit{Take: &change.Take{VM: &model.VMRef{ID: w.vmsOf(next.id)[0].ID}}})
 		if w.vmsOf(next.id)[0].Floating != a {
 			w.fail(Progress, "the address has not changed hands")
 		}
@@ -118,7 +121,7 @@ func TestAFloatingAddressThatAnotherTenantTookAfterTheBackupIsServedByOneHost(t 
 
 func TestAVMThatWasDeletedAfterTheBackupIsNotServedInTheHold(t *testing.T) {
 	restoreStory(t, func(w *world, _, _ *host) {
-		w.changeNow(w.tenants[0], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}})
+		w.changeNow(w.tenants[0], change.Edit{DeleteVM: &model.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}})
 	}, withholds)
 }
 
@@ -128,7 +131,7 @@ func TestAHostThatHadNoLeaseAtTheRestoreServesNothingInTheHold(t *testing.T) {
 	restoreStory(t, func(w *world, first, _ *host) {
 		heal = w.net.sever([]*node{first.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
 		w.pass(2 * timing.Lease)
-		w.changeNow(w.tenants[0], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}})
+		w.changeNow(w.tenants[0], change.Edit{DeleteVM: &model.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}})
 	}, func(w *world, first, second *host) {
 		heal()
 		withholds(w, first, second)
@@ -137,7 +140,7 @@ func TestAHostThatHadNoLeaseAtTheRestoreServesNothingInTheHold(t *testing.T) {
 
 func TestAHostThatKeptItsAddressesServesThroughARestore(t *testing.T) {
 	restoreStory(t, func(w *world, _, _ *host) {
-		w.changeNow(w.tenants[1], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[1].id)[0].ID}})
+		w.changeNow(w.tenants[1], change.Edit{DeleteVM: &model.VMRef{ID: w.vmsOf(w.tenants[1].id)[0].ID}})
 	}, func(w *world, first, _ *host) { w.expectServing(first, w.tenants[0], true) })
 }
 
@@ -177,7 +180,7 @@ func TestKnownAnAddressThatAHostGainedIsOpenOnceARestoreHasDeclaredItOff(t *test
 	}, func(w *world, first, second *host) {
 		heal := w.net.sever([]*node{second.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
 		w.pass(2 * timing.Lease)
-		w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: second.id}})
+		w.administer(apply.Command{DeclareHostOff: &apply.HostCommand{Host: second.id}})
 		w.lasting(5*timing.Lease, heal)
 		w.every(func() time.Duration { return 10 * time.Millisecond }, func() bool {
 			open = open || first.serves(w.tenants[0]) && !first.outside.Closes(gained)
@@ -190,7 +193,7 @@ func TestKnownAnAddressThatAHostGainedIsOpenOnceARestoreHasDeclaredItOff(t *test
 func TestNoHostServesInTheHoldIfAnotherHasMovedSinceTheBackup(t *testing.T) {
 	restoreStory(t, func(w *world, _, second *host) {
 		h := w.truth.Ledger().Host(second.id)
-		w.administer(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
+		w.administer(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{
 			Host: h.ID, Token: h.Token, After: h.Latest, Lease: timing.Lease, Tunnel: h.Tunnel, NAT: h.Tunnel.Addr + 1<<8, Witness: h.Live().Witness,
 		}}})
 		w.pass(2 * timing.Lease)
@@ -200,7 +203,7 @@ func TestNoHostServesInTheHoldIfAnotherHasMovedSinceTheBackup(t *testing.T) {
 // The story ends by checking that the host serves its tenant once the restore is enforced.
 func TestARestoreWaitsForAHostThatLoadsSlowlyAfterTheHold(t *testing.T) {
 	restoreStory(t, func(w *world, _, _ *host) {
-		w.changeNow(w.tenants[0], state.Edit{Detach: new(w.vmsOf(w.tenants[0].id)[0].Floating)})
+		w.changeNow(w.tenants[0], change.Edit{Detach: new(w.vmsOf(w.tenants[0].id)[0].Floating)})
 	}, func(w *world, first, second *host) {
 		withholds(w, first, second)
 		first.loadTime = 8 * time.Second

@@ -3,7 +3,8 @@ package sim
 import (
 	"testing"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -67,8 +68,8 @@ func TestWitnessesThatAreReplacedBeforeTheyHearOfItResign(t *testing.T) {
 				}
 				for _, h := range replaced {
 					was, _ := w.truth.Host(h.id)
-					w.administer(state.Command{RevokeHost: &state.HostCommand{Host: h.id}})
-					w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: was.Name, Rack: was.Rack, Key: state.HashToken("spare " + was.Name), Capacity: was.Capacity}})
+					w.administer(apply.Command{RevokeHost: &apply.HostCommand{Host: h.id}})
+					w.administer(apply.Command{EnrolHost: &apply.EnrolHost{Name: was.Name, Rack: was.Rack, Key: model.HashToken("spare " + was.Name), Capacity: was.Capacity}})
 				}
 				w.pass(timing.Retry)
 				for _, heal := range heals {

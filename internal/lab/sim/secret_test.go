@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -58,9 +59,9 @@ func TestNoHostSendsUnderASecretThatALateOneLacks(t *testing.T) {
 		late := w.ordinary()
 		w.watchSecrets()
 		end, restart := w.begin("kill", true, late), late.stopAgent()
-		visitor := w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: "visitor", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
-		w.administer(state.Command{RevokeHost: &state.HostCommand{Host: visitor}})
-		w.administer(state.Command{Rollout: new(rollout.Command)}) // Any round of the leader's could take the next step.
+		visitor := w.administer(apply.Command{EnrolHost: &apply.EnrolHost{Name: "visitor", Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+		w.administer(apply.Command{RevokeHost: &apply.HostCommand{Host: visitor}})
+		w.administer(apply.Command{Rollout: new(rollout.Command)}) // Any round of the leader's could take the next step.
 		w.busy(time.Second)
 		w.pass(time.Second)
 		restart()
@@ -75,8 +76,8 @@ func TestARestoreReplacesASecretThatItsBackupLacks(t *testing.T) {
 	var old policy.Secret
 	restoreStory(t, func(w *world, first, _ *host) {
 		atBackup := first.secrets.Send
-		visitor := w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: "visitor", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
-		w.administer(state.Command{RevokeHost: &state.HostCommand{Host: visitor}})
+		visitor := w.administer(apply.Command{EnrolHost: &apply.EnrolHost{Name: "visitor", Capacity: model.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+		w.administer(apply.Command{RevokeHost: &apply.HostCommand{Host: visitor}})
 		w.awaitNewSecret(atBackup)
 		played, old = w, first.secrets.Send
 		w.watchSecrets()

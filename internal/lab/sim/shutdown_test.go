@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -94,7 +94,7 @@ func TestALateReturnEndsNoLaterLeaseOrSeat(t *testing.T) {
 		w.must(h.agent.core.GiveBack())
 		h.stopAgent()()
 		w.await(time.Second, "a lease", h.leased)
-		w.administer(state.Command{Rollout: &rollout.Command{Return: late}})
+		w.administer(apply.Command{Rollout: &rollout.Command{Return: late}})
 		ledger := w.truth.Ledger()
 		if !ledger.Live(h.id) || slices.ContainsFunc(ledger.Panel().Seats, func(s rollout.Seat) bool { return s.Off }) {
 			w.fail(Progress, "the host is %+v, and the panel %+v", ledger.Host(h.id), ledger.Panel())

@@ -15,6 +15,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -151,7 +154,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{
 		schedule: s, net: &network{schedule: s}, trace: trace, healing: true,
 		traffic: traffic{owners: map[policy.Addr][]id.VM{}},
-		truth:   truth{Live: state.New(), waiting: map[uint64]func(state.Result){}},
+		truth:   truth{Live: state.New(), waiting: map[uint64]func(model.Result){}},
 		demands: map[id.Tenant]demand{},
 		outcome: Outcome{Seed: seed, Paths: map[Path]bool{}},
 	}
@@ -240,8 +243,8 @@ func (w *world) await(limit time.Duration, what string, done func() bool) {
 	}
 }
 
-func (w *world) administer(c state.Command) (result state.Result) {
-	w.submit(c, func(r state.Result) { result = r })
+func (w *world) administer(c apply.Command) (result model.Result) {
+	w.submit(c, func(r model.Result) { result = r })
 	w.await(10*time.Second, "a command to be logged", func() bool { return result.Version != 0 })
 	if result.Err != nil {
 		panic(result.Err)
@@ -251,24 +254,24 @@ func (w *world) administer(c state.Command) (result state.Result) {
 
 // found sets the cluster up through its log, with no faults.
 func (w *world) found() {
-	w.truth.operator = w.administer(state.Command{Genesis: &state.Genesis{Epoch: id.Epoch(w.rng.Uint64() | 1), Secret: [32]byte{1}, Revision: revision.Current}}).Token
+	w.truth.operator = w.administer(apply.Command{Genesis: &apply.Genesis{Epoch: id.Epoch(w.rng.Uint64() | 1), Secret: [32]byte{1}, Revision: revision.Current}}).Token
 	// The upper half of the pool may come later, under faults. Until a host knows it, it takes it for the outside.
 	half := policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
-	w.administer(state.Command{AddPool: &state.AddPool{Prefix: half}})
+	w.administer(apply.Command{AddPool: &apply.AddPool{Prefix: half}})
 	half.Addr += 1 << (32 - half.Bits)
 	w.after(w.latePool, func() {
-		w.submit(state.Command{AddPool: &state.AddPool{Prefix: half}}, func(state.Result) {})
+		w.submit(apply.Command{AddPool: &apply.AddPool{Prefix: half}}, func(model.Result) {})
 	})
-	w.submit(state.Command{AddPool: &state.AddPool{Prefix: floatingPool, Floating: true}}, func(state.Result) {})
+	w.submit(apply.Command{AddPool: &apply.AddPool{Prefix: floatingPool, Floating: true}}, func(model.Result) {})
 	if w.live != nil {
-		w.administer(state.Command{AddImage: &state.Image{Name: guestImage, URL: "https://images.example/image", SHA256: state.HashToken(guestImage)}})
+		w.administer(apply.Command{AddImage: &model.Image{Name: guestImage, URL: "https://images.example/image", SHA256: model.HashToken(guestImage)}})
 	}
 	w.nameZones()
 	for i := range w.fleet {
 		name := fmt.Sprint("host-", i+1)
-		h := &host{key: state.HashToken(name), health: health{excused: 1}}
-		h.id = w.administer(state.Command{EnrolHost: &state.EnrolHost{
-			Name: name, Zone: w.zoneName(i), Rack: fmt.Sprint("rack-", i%w.racks), Key: h.key, Capacity: state.Size{CPUs: 64, MemoryMiB: 1 << 20},
+		h := &host{key: model.HashToken(name), health: health{excused: 1}}
+		h.id = w.administer(apply.Command{EnrolHost: &apply.EnrolHost{
+			Name: name, Zone: w.zoneName(i), Rack: fmt.Sprint("rack-", i%w.racks), Key: h.key, Capacity: model.Size{CPUs: 64, MemoryMiB: 1 << 20},
 		}}).Host
 		w.tracef("%s is host %d", name, h.id)
 		h.machine = w.newMachine(h, name)
@@ -276,10 +279,10 @@ func (w *world) found() {
 	}
 	w.every(func() time.Duration { return watchEvery }, w.watch)
 	for i := range w.tenantCount {
-		t := &tenant{id: w.administer(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("tenant-", i)}}).Tenant}
-		t.groups = w.administer(state.Command{Change: &state.Change{Tenant: t.id, Edits: []state.Edit{
-			{CreateGroup: &state.CreateGroup{Name: "a"}}, {CreateGroup: &state.CreateGroup{Name: "b"}},
-			{SetRules: &state.SetRules{Group: state.GroupRef{Name: "default"}}},
+		t := &tenant{id: w.administer(apply.Command{CreateTenant: &apply.CreateTenant{Name: fmt.Sprint("tenant-", i)}}).Tenant}
+		t.groups = w.administer(apply.Command{Change: &change.Change{Tenant: t.id, Edits: []change.Edit{
+			{CreateGroup: &change.CreateGroup{Name: "a"}}, {CreateGroup: &change.CreateGroup{Name: "b"}},
+			{SetRules: &change.SetRules{Group: model.GroupRef{Name: "default"}}},
 		}}}).Groups
 		w.tenants = append(w.tenants, t)
 	}
@@ -346,7 +349,7 @@ func (w *world) heal() {
 	})
 	w.await(timing.Lease, "every VM to be reported running", func() bool {
 		return !slices.ContainsFunc(w.tenants, func(t *tenant) bool {
-			return slices.ContainsFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.Host != 0 && v.Reported != vm.Running })
+			return slices.ContainsFunc(w.vmsOf(t.id), func(v *model.VM) bool { return v.Host != 0 && v.Reported != vm.Running })
 		})
 	})
 	w.awaitAssignments()

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -71,10 +72,10 @@ func TestNoWitnessVouchesForADeafHostThatLacksAnEdit(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) {
 		h := w.ordinary()
 		w.deafenFor(10*time.Second, h)
-		rules := []state.RuleSpec{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 9, Hi: 9}}}
-		w.send(w.tenants[0], draft{edits: []state.Edit{
-			{CreateGroup: &state.CreateGroup{Name: "empty"}},
-			{SetRules: &state.SetRules{Group: state.GroupRef{Name: "empty"}, Rules: rules}},
+		rules := []model.RuleSpec{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 9, Hi: 9}}}
+		w.send(w.tenants[0], draft{edits: []change.Edit{
+			{CreateGroup: &change.CreateGroup{Name: "empty"}},
+			{SetRules: &change.SetRules{Group: model.GroupRef{Name: "empty"}, Rules: rules}},
 		}})
 		w.expectNoVouchFor(h, timing.Fence)
 	})

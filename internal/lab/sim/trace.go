@@ -5,7 +5,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -16,7 +17,7 @@ func (w *world) tracef(format string, args ...any) {
 	}
 }
 
-func (w *world) traceCommand(c *state.Command, r *state.Result) {
+func (w *world) traceCommand(c *apply.Command, r *model.Result) {
 	switch {
 	case w.trace == nil || c.Reports != nil:
 	case r.Err != nil:

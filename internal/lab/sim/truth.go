@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -26,8 +28,8 @@ type truth struct {
 	*state.Live
 	log      [][]byte
 	results  []fingerprint.Sum // the running hash after each command
-	operator state.TokenID
-	waiting  map[uint64]func(state.Result) // by the request's nonce
+	operator model.TokenID
+	waiting  map[uint64]func(model.Result) // by the request's nonce
 	// unconfirmed holds places in the record's Changes.
 	unconfirmed []int
 	// floored is when the floor reached each of those changes.
@@ -45,8 +47,8 @@ type truth struct {
 }
 
 // submit proposes a command through one controller after another, until it is logged.
-func (w *world) submit(c state.Command, done func(state.Result)) {
-	c.Request, c.Actor = state.RequestID{After: w.truth.Ledger().Version(), Nonce: w.rng.Uint64() | 1}, w.truth.operator
+func (w *world) submit(c apply.Command, done func(model.Result)) {
+	c.Request, c.Actor = model.RequestID{After: w.truth.Ledger().Version(), Nonce: w.rng.Uint64() | 1}, w.truth.operator
 	w.truth.waiting[c.Request.Nonce] = done
 	encoded := c.Encode()
 	var last *attempt
@@ -79,7 +81,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		return
 	}
 	t.log = append(t.log, encoded)
-	c, err := state.Decode(encoded)
+	c, err := apply.Decode(encoded)
 	w.must(err)
 	panel := t.Ledger().Panel().ID
 	if c.Rollout != nil {

@@ -14,7 +14,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	stateapply "github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -31,7 +32,7 @@ type Request struct {
 }
 
 func (r Request) forScheduler() scheduler.Request {
-	impact := state.Impact{Revokes: r.Revokes || r.Swaps, Grants: !r.Revokes, Edits: r.Edits, Ops: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
+	impact := change.Impact{Revokes: r.Revokes || r.Swaps, Grants: !r.Revokes, Edits: r.Edits, Ops: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
 	return scheduler.Request{
 		Tenant: r.Tenant, Token: r.Token, Impact: impact, Class: scheduler.ClassOf(impact), Deadline: time.Now().Add(3 * timing.Turn), Bytes: r.Bytes, InDoubt: r.InDoubt,
 	}
@@ -112,7 +113,7 @@ func (p *plant) apply(r Request, elsewhere bool) (id.Version, time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.acknowledged = append(p.acknowledged, time.Now().Add(lag))
-	version, cost := id.Version(len(p.acknowledged)), state.Cost{Tenant: r.Tenant, Edits: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
+	version, cost := id.Version(len(p.acknowledged)), stateapply.Cost{Tenant: r.Tenant, Edits: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
 	p.Applied(scheduler.Change{Cost: cost, Version: version, Bytes: r.Bytes, Elsewhere: elsewhere})
 	return version, lag
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -55,9 +55,9 @@ type Change struct {
 }
 
 // Take returns what to call once the change has been applied, or nil if it did not start.
-func (c controller) Take(ctx context.Context, change Change, patience time.Duration) (end func()) {
-	impact := state.Impact{Revokes: change.Urgent, Work: 5000}
-	t, err := c.Enter(ctx, scheduler.Request{Tenant: change.Tenant, Impact: impact, Class: scheduler.ClassOf(impact), Deadline: time.Now().Add(patience)})
+func (c controller) Take(ctx context.Context, ch Change, patience time.Duration) (end func()) {
+	impact := change.Impact{Revokes: ch.Urgent, Work: 5000}
+	t, err := c.Enter(ctx, scheduler.Request{Tenant: ch.Tenant, Impact: impact, Class: scheduler.ClassOf(impact), Deadline: time.Now().Add(patience)})
 	if err != nil {
 		return nil
 	}

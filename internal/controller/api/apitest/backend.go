@@ -12,6 +12,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -34,11 +37,11 @@ type Faults struct {
 	// VMFailure, if set, is the reason why no VM starts.
 	VMFailure string
 	// Instead, if set, may return a command that commits in place of one that is submitted, which then fails.
-	Instead func(*state.Command) *state.Command
+	Instead func(*apply.Command) *apply.Command
 	// Stale, if set, is what Peek and Fleet show until the next Read or Submit.
-	Stale *state.State
+	Stale *store.View
 	// Store, if set, gives what the history gets in place of each record.
-	Store func(state.Record) state.Record
+	Store func(model.Record) model.Record
 	// ClockOffset is added to the date of each command.
 	ClockOffset time.Duration
 	// Console is what every VM's console holds.
@@ -52,11 +55,11 @@ type Faults struct {
 type Backend struct {
 	History  *history.Store
 	log      *consensus.Node
-	operator state.TokenID
+	operator model.TokenID
 
 	mu         sync.RWMutex
 	state      *state.Live
-	frozen     *state.State // what the API is shown
+	frozen     *store.View // what the API is shown
 	guard      cowtest.Guard
 	faults     Faults
 	caughtUp   atomic.Bool
@@ -68,8 +71,8 @@ type Backend struct {
 
 func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *Backend {
 	b := &Backend{History: h, log: log, state: state.New(), changed: make(chan struct{})}
-	b.operator = b.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken(operatorSecret), Revision: revision.Current}}).Token
-	b.apply(&state.Command{PutController: &state.Controller{Node: 1, Name: "controller", APIAddr: "localhost:1", HostsAddr: "localhost:2", PeerAddr: "localhost:3"}})
+	b.operator = b.apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, OperatorToken: model.HashToken(operatorSecret), Revision: revision.Current}}).Token
+	b.apply(&apply.Command{PutController: &model.Controller{Node: 1, Name: "controller", APIAddr: "localhost:1", HostsAddr: "localhost:2", PeerAddr: "localhost:3"}})
 	return b
 }
 
@@ -84,11 +87,11 @@ func (b *Backend) AddHostIn(zone, rack, name string) {
 func (b *Backend) addHostAt(zone, rack, name string, witness policy.Endpoint) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	enrol := &state.EnrolHost{Name: name, Zone: zone, Rack: rack, Capacity: state.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: state.HashToken(name)}
-	h := b.apply(&state.Command{Actor: b.operator, EnrolHost: enrol}).Host
+	enrol := &apply.EnrolHost{Name: name, Zone: zone, Rack: rack, Capacity: model.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: model.HashToken(name)}
+	h := b.apply(&apply.Command{Actor: b.operator, EnrolHost: enrol}).Host
 	b.hosts = append(b.hosts, h)
 	tunnel := policy.Endpoint{Addr: 198<<24 | 18<<16 + policy.Addr(len(b.hosts)), Port: 4789}
-	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Witness: witness, Lease: time.Second}}})
+	b.apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Witness: witness, Lease: time.Second}}})
 }
 
 // RunGuests has hosts say that they run real guests, on stores of a terabyte.
@@ -110,7 +113,7 @@ func (b *Backend) ReachRepository() {
 }
 
 func (b *Backend) noteStore(h id.Host, r vm.RepositoryStatus) {
-	b.apply(&state.Command{Note: &state.HostNote{Host: h, Kind: vm.Guests, Store: vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1 << 20, Repository: r}}})
+	b.apply(&apply.Command{Note: &model.HostNote{Host: h, Kind: vm.Guests, Store: vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1 << 20, Repository: r}}})
 }
 
 // ReportDisk has a host say what it finds of a disk.
@@ -118,7 +121,7 @@ func (b *Backend) ReportDisk(host string, status vm.DiskStatus) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	h, _ := b.state.HostNamed(host)
-	b.apply(&state.Command{DiskReports: []state.DiskReport{{Host: h.ID, Status: status}}})
+	b.apply(&apply.Command{DiskReports: []model.DiskReport{{Host: h.ID, Status: status}}})
 }
 
 // Fence fences a host's session, or if it is fenced already, writes its lease off.
@@ -134,7 +137,7 @@ func (b *Backend) Fence(name string) {
 	if b.state.Ledger().Live(h.ID) {
 		c = &rollout.Command{Fences: sessions}
 	}
-	b.apply(&state.Command{Rollout: c})
+	b.apply(&apply.Command{Rollout: c})
 }
 
 // Report has a VM's host say that it runs, with this reason.
@@ -153,7 +156,7 @@ func (b *Backend) ReportStopped(target id.VM) {
 
 func (b *Backend) report(target id.VM, phase vm.Phase, reason string, signs vm.Signs) {
 	v := b.state.FindVM(target)
-	b.apply(&state.Command{Reports: []state.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason, Signs: signs}}}})
+	b.apply(&apply.Command{Reports: []model.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason, Signs: signs}}}})
 }
 
 // Set replaces the faults. Hosts that are no longer silent catch up.
@@ -165,9 +168,9 @@ func (b *Backend) Set(f Faults) {
 	b.playHosts()
 }
 
-func (b *Backend) apply(c *state.Command) state.Result {
-	c.At = state.TimeOf(time.Now().Add(b.faults.ClockOffset))
-	result := b.state.Apply(Must(state.Decode(c.Encode())))
+func (b *Backend) apply(c *apply.Command) model.Result {
+	c.At = model.TimeOf(time.Now().Add(b.faults.ClockOffset))
+	result := b.state.Apply(Must(apply.Decode(c.Encode())))
 	b.frozen = b.state.Freeze()
 	Must(0, b.guard.Next(b.frozen))
 	stored := result.Records
@@ -198,9 +201,9 @@ func (b *Backend) playHosts() {
 		for _, t := range b.unsettled {
 			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: b.state.Ledger().Version(), Opened: b.state.Ledger().Version()})
 		}
-		b.apply(&state.Command{Rollout: &c})
+		b.apply(&apply.Command{Rollout: &c})
 	}
-	var reports []state.VMReport
+	var reports []model.VMReport
 	for _, h := range b.reassigned {
 		specs, _ := b.state.Assignments(h)
 		for _, spec := range specs {
@@ -211,12 +214,12 @@ func (b *Backend) playHosts() {
 				status.Phase, status.Reason = vm.Failed, b.faults.VMFailure
 			}
 			if b.state.FindVM(spec.ID).Reported == 0 {
-				reports = append(reports, state.VMReport{Host: h, Status: status})
+				reports = append(reports, model.VMReport{Host: h, Status: status})
 			}
 		}
 	}
 	if reports != nil {
-		b.apply(&state.Command{Reports: reports})
+		b.apply(&apply.Command{Reports: reports})
 	}
 	b.unsettled, b.reassigned = nil, nil
 }
@@ -224,16 +227,16 @@ func (b *Backend) playHosts() {
 var errNoQuorum = errors.New("no quorum")
 
 // Submit applies a command.
-func (b *Backend) Submit(_ context.Context, c *state.Command) (state.Result, error) {
+func (b *Backend) Submit(_ context.Context, c *apply.Command) (model.Result, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.faults.NoQuorum {
-		return state.Result{}, errNoQuorum
+		return model.Result{}, errNoQuorum
 	}
 	if b.faults.Instead != nil {
 		if other := b.faults.Instead(c); other != nil {
 			b.apply(other)
-			return state.Result{}, errNoQuorum
+			return model.Result{}, errNoQuorum
 		}
 	}
 	result := b.apply(c)
@@ -241,13 +244,13 @@ func (b *Backend) Submit(_ context.Context, c *state.Command) (state.Result, err
 	b.playHosts()
 	if b.faults.LoseAnswers > 0 {
 		b.faults.LoseAnswers--
-		return state.Result{}, errNoQuorum
+		return model.Result{}, errNoQuorum
 	}
 	return result, nil
 }
 
 // Read shows the state.
-func (b *Backend) Read(_ context.Context, read func(*state.State)) error {
+func (b *Backend) Read(_ context.Context, read func(*store.View)) error {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	if b.faults.NoQuorum {
@@ -259,13 +262,13 @@ func (b *Backend) Read(_ context.Context, read func(*state.State)) error {
 }
 
 // Peek shows the state, or the stale one.
-func (b *Backend) Peek(read func(*state.State)) {
+func (b *Backend) Peek(read func(*store.View)) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	read(b.shown())
 }
 
-func (b *Backend) shown() *state.State {
+func (b *Backend) shown() *store.View {
 	if b.faults.Stale != nil && !b.caughtUp.Load() {
 		return b.faults.Stale
 	}
@@ -273,7 +276,7 @@ func (b *Backend) shown() *state.State {
 }
 
 // Await tests done after every command.
-func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*state.State) bool) error {
+func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*store.View) bool) error {
 	for {
 		b.mu.RLock()
 		met, changed := done(b.frozen), b.changed
@@ -291,7 +294,7 @@ func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*state.State
 
 // AwaitEnforced tests the version after every command.
 func (b *Backend) AwaitEnforced(ctx context.Context, t id.Tenant, v id.Version) error {
-	return b.Await(ctx, t, func(s *state.State) bool { return s.Enforced(t, v) })
+	return b.Await(ctx, t, func(s *store.View) bool { return s.Enforced(t, v) })
 }
 
 // Progress blames the first host.
@@ -339,7 +342,7 @@ func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil 
 func (b *Backend) Time() time.Time { return time.Now() }
 
 // Present goes by Time.
-func (b *Backend) Present() state.Present { return state.Present{Time: state.TimeOf(b.Time())} }
+func (b *Backend) Present() model.Present { return model.Present{Time: model.TimeOf(b.Time())} }
 
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {
@@ -351,7 +354,7 @@ func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 }
 
 // Snapshot captures the state.
-func (b *Backend) Snapshot() (*state.State, func(io.Writer) error) {
+func (b *Backend) Snapshot() (*store.View, func(io.Writer) error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	return b.frozen, b.state.Snapshot()

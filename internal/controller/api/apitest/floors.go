@@ -1,7 +1,7 @@
 package apitest
 
 import (
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -13,5 +13,5 @@ func (b *Backend) ClearRevocations() {
 	for _, t := range b.state.Ledger().Tenants() {
 		c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: b.state.Ledger().Version()})
 	}
-	b.apply(&state.Command{Rollout: &c})
+	b.apply(&apply.Command{Rollout: &c})
 }

@@ -2,7 +2,8 @@ package apitest
 
 import (
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -14,5 +15,5 @@ func (b *Backend) ReportTaken(host string, snapshot client.SnapshotID) {
 	h, _ := b.state.HostNamed(host)
 	taken, _ := id.ParseSnapshot(string(snapshot))
 	status := vm.SnapshotStatus{SnapshotJob: vm.SnapshotJob{ID: taken, Task: vm.TakeSnapshot}, Stored: vm.Stored{Sum: [32]byte{1}, Bytes: 1}}
-	b.apply(&state.Command{SnapshotReports: []state.SnapshotReport{{Host: h.ID, Status: status}}})
+	b.apply(&apply.Command{SnapshotReports: []model.SnapshotReport{{Host: h.ID, Status: status}}})
 }

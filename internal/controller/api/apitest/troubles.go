@@ -3,7 +3,8 @@ package apitest
 import (
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -13,12 +14,12 @@ import (
 func (b *Backend) FindSlow(names ...string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var found state.SlowHosts
+	var found model.SlowHosts
 	for _, name := range names {
 		h, _ := b.state.HostNamed(name)
 		found.Hosts = append(found.Hosts, rollout.SlowHost{Host: h.ID, Delay: time.Second})
 	}
-	b.apply(&state.Command{SlowHosts: &found})
+	b.apply(&apply.Command{SlowHosts: &found})
 }
 
 // ReportCrash has a VM's host say that it has crashed.

@@ -7,19 +7,20 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 // Blocks never returns a nil list. Only one that replaces a set may be empty.
-func Blocks(in *client.BlockList, replaces bool) (*state.BlockList, error) {
-	out := &state.BlockList{Set: state.RuleSetID(in.Set), SpareVMs: !in.CoverOwnVMs}
+func Blocks(in *client.BlockList, replaces bool) (*change.BlockList, error) {
+	out := &change.BlockList{Set: model.RuleSetID(in.Set), SpareVMs: !in.CoverOwnVMs}
 	switch cmp.Or(client.Role(fold.Text(in.By)), in.By) {
 	case "":
 	case client.RoleTenant:
-		out.By = state.RoleTenant
+		out.By = model.RoleTenant
 	case client.RoleOperator:
-		out.By = state.RoleOperator
+		out.By = model.RoleOperator
 	default:
 		return out, frame.Fail(client.CodeInvalid, "by", "%.40q is neither tenant nor operator", in.By)
 	}
@@ -36,11 +37,11 @@ func Blocks(in *client.BlockList, replaces bool) (*state.BlockList, error) {
 	return out, nil
 }
 
-func Block(b client.Block) (state.BlockSpec, *client.Error) {
+func Block(b client.Block) (model.BlockSpec, *client.Error) {
 	flows, bad := ruletext.CompileBlock(b)
 	if bad != nil {
-		return state.BlockSpec{}, frame.Fail(client.CodeInvalid, bad.Field, "%s", bad.Message)
+		return model.BlockSpec{}, frame.Fail(client.CodeInvalid, bad.Field, "%s", bad.Message)
 	}
 	term, err := compileTerm(b.Term)
-	return state.BlockSpec{Flows: flows, Description: b.Description, Term: term}, err
+	return model.BlockSpec{Flows: flows, Description: b.Description, Term: term}, err
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -57,36 +58,36 @@ func kindOf(e *client.Edit) (string, error) {
 }
 
 // Compile appends the edits that e stands for.
-func (c *Compiler) Compile(e *client.Edit, edits *[]state.Edit) (kind string, err error) {
+func (c *Compiler) Compile(e *client.Edit, edits *[]change.Edit) (kind string, err error) {
 	if kind, err = kindOf(e); err != nil {
 		return "", err
 	}
 	if e.Force && e.SuspendTenant == nil && e.StopVM == "" && e.RebootVM == "" && e.RescueVM == nil && e.UnrescueVM == "" {
 		return kind, frame.Fail(client.CodeInvalid, "", "force goes only with stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm")
 	}
-	out := state.Edit{Force: e.Force}
+	out := change.Edit{Force: e.Force}
 	if e.IfTaken != nil {
 		if e.AttachAddress == nil && e.DetachAddress == "" && e.ReleaseAddress == "" {
 			return kind, frame.Fail(client.CodeInvalid, "", "if_taken goes only with attach_address, detach_address or release_address")
 		}
-		out.IfTaken = new(state.DateOf(*e.IfTaken))
+		out.IfTaken = new(model.DateOf(*e.IfTaken))
 	}
 	if seen := e.IfQuarantine; seen != nil {
 		if e.LiftQuarantine == nil && !e.ResumeTenant {
 			return kind, frame.Fail(client.CodeInvalid, "", "if_quarantine goes only with lift_quarantine or resume_tenant")
 		}
-		out.IfQuarantine = &state.SeenQuarantine{Since: state.DateOf(seen.Since), Reason: seen.Reason}
+		out.IfQuarantine = &change.SeenQuarantine{Since: model.DateOf(seen.Since), Reason: seen.Reason}
 	}
 	switch {
 	case e.CreateGroup != nil:
-		out.CreateGroup = &state.CreateGroup{Name: e.CreateGroup.Name, Description: e.CreateGroup.Description}
+		out.CreateGroup = &change.CreateGroup{Name: e.CreateGroup.Name, Description: e.CreateGroup.Description}
 		out.CreateGroup.Rules, err = compileRules(e.CreateGroup.Rules)
 	case e.UpdateGroup != nil:
 		return kind, compileGroupUpdate(e.UpdateGroup, edits)
 	case e.DeleteGroup != "":
 		out.DeleteGroup = new(view.GroupRef(e.DeleteGroup))
 	case e.AddRule != nil:
-		out.AddRule = &state.AddRule{Group: view.GroupRef(e.AddRule.Group), KeepDescription: e.AddRule.KeepDescription, KeepExpiry: e.AddRule.KeepExpiry}
+		out.AddRule = &change.AddRule{Group: view.GroupRef(e.AddRule.Group), KeepDescription: e.AddRule.KeepDescription, KeepExpiry: e.AddRule.KeepExpiry}
 		out.AddRule.Rule, err = Rule("rule", e.AddRule.Rule)
 	case e.RemoveRule != nil:
 		out.RemoveRule, err = compileRemoval(e.RemoveRule)
@@ -107,19 +108,19 @@ func (c *Compiler) Compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	case e.DeleteAddressList != nil:
 		err = compileDeleteList(e.DeleteAddressList, &out)
 	case e.AddMember != nil:
-		out.AddMember = &state.Member{Group: view.GroupRef(e.AddMember.Group), VM: view.VMRef(e.AddMember.VM)}
+		out.AddMember = &change.Member{Group: view.GroupRef(e.AddMember.Group), VM: view.VMRef(e.AddMember.VM)}
 	case e.RemoveMember != nil:
-		out.RemoveMember = &state.Member{Group: view.GroupRef(e.RemoveMember.Group), VM: view.VMRef(e.RemoveMember.VM)}
+		out.RemoveMember = &change.Member{Group: view.GroupRef(e.RemoveMember.Group), VM: view.VMRef(e.RemoveMember.VM)}
 	case e.Quarantine != nil:
-		out.Cut = &state.Cut{Reason: e.Quarantine.Reason}
+		out.Cut = &change.Cut{Reason: e.Quarantine.Reason}
 		out.Cut.VM, err = compileTarget(e.Quarantine.QuarantineTarget)
 	case e.LiftQuarantine != nil:
-		out.Lift = &state.Lift{All: e.LiftQuarantine.All}
+		out.Lift = &change.Lift{All: e.LiftQuarantine.All}
 		out.Lift.VM, err = compileTarget(e.LiftQuarantine.QuarantineTarget)
 	case e.SuspendTenant != nil:
-		out.SuspendTenant = &state.SuspendTenant{Reason: e.SuspendTenant.Reason}
+		out.SuspendTenant = &change.SuspendTenant{Reason: e.SuspendTenant.Reason}
 	case e.ResumeTenant:
-		out.ResumeTenant = new(state.ResumeTenant)
+		out.ResumeTenant = new(change.ResumeTenant)
 	default: // At most one of these has the edit's kind.
 		err = cmp.Or(c.compileVMEdit(e, &out), compileAddressEdit(e, &out))
 	}
@@ -127,7 +128,7 @@ func (c *Compiler) Compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	return kind, err
 }
 
-func (c *Compiler) compileVMEdit(e *client.Edit, out *state.Edit) (err error) {
+func (c *Compiler) compileVMEdit(e *client.Edit, out *change.Edit) (err error) {
 	switch {
 	case e.CreateVM != nil:
 		out.CreateVM = compileVM(e.CreateVM)
@@ -142,14 +143,14 @@ func (c *Compiler) compileVMEdit(e *client.Edit, out *state.Edit) (err error) {
 		out.UpdateVM = compileVMUpdate(e.UpdateVM)
 		out.IfVersion, err = view.ParseETag(view.WithoutVMMark(e.UpdateVM.IfMatch))
 		if err == nil && e.UpdateVM.Spread != nil {
-			out.UpdateVM.Spread = new(state.Spread)
+			out.UpdateVM.Spread = new(model.Spread)
 			*out.UpdateVM.Spread, err = compileSpread("spread.over", *e.UpdateVM.Spread)
 		}
 	case e.MoveVM != nil:
-		out.MoveVM = &state.MoveVM{VM: view.VMRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
+		out.MoveVM = &change.MoveVM{VM: view.VMRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
 		out.MoveVM.Host, err = c.Host(e.MoveVM.Host)
 	case e.LimitVM != nil:
-		out.LimitVM = &state.LimitVM{VM: view.VMRef(e.LimitVM.VM), Limits: Limits(e.LimitVM.LimitsPatch), Mark: e.LimitVM.Mark}
+		out.LimitVM = &change.LimitVM{VM: view.VMRef(e.LimitVM.VM), Limits: Limits(e.LimitVM.LimitsPatch), Mark: e.LimitVM.Mark}
 		out.IfVersion, err = view.ParseETag(view.WithoutVMMark(e.LimitVM.IfMatch))
 	case e.StartVM != "":
 		out.StartVM = new(view.VMRef(e.StartVM))
@@ -169,12 +170,12 @@ func (c *Compiler) compileVMEdit(e *client.Edit, out *state.Edit) (err error) {
 	return err
 }
 
-func compileAddressEdit(e *client.Edit, out *state.Edit) (err error) {
+func compileAddressEdit(e *client.Edit, out *change.Edit) (err error) {
 	switch {
 	case e.TakeAddress != nil:
 		out.Take, err = compileTake(e.TakeAddress)
 	case e.AttachAddress != nil:
-		out.Attach = &state.Attach{VM: view.VMRef(e.AttachAddress.VM)}
+		out.Attach = &change.Attach{VM: view.VMRef(e.AttachAddress.VM)}
 		out.Attach.Addr, err = view.ParseAddr(e.AttachAddress.Address)
 	case e.DetachAddress != "":
 		out.Detach = new(policy.Addr)
@@ -187,7 +188,7 @@ func compileAddressEdit(e *client.Edit, out *state.Edit) (err error) {
 }
 
 // compileGroupUpdate sets the rules first, while the group still has the name that the request knows it by.
-func compileGroupUpdate(u *client.UpdateGroup, edits *[]state.Edit) error {
+func compileGroupUpdate(u *client.UpdateGroup, edits *[]change.Edit) error {
 	group := view.GroupRef(u.Group)
 	version, err := view.ParseETag(u.IfMatch)
 	if err != nil {
@@ -198,28 +199,28 @@ func compileGroupUpdate(u *client.UpdateGroup, edits *[]state.Edit) error {
 		if err != nil {
 			return err
 		}
-		*edits = append(*edits, state.Edit{IfVersion: version, SetRules: &state.SetRules{Group: group, Rules: rules}})
+		*edits = append(*edits, change.Edit{IfVersion: version, SetRules: &change.SetRules{Group: group, Rules: rules}})
 	}
 	if u.Rules == nil || u.Name != nil || u.Description != nil {
-		*edits = append(*edits, state.Edit{IfVersion: version, UpdateGroup: &state.UpdateGroup{Group: group, Name: u.Name, Description: u.Description}})
+		*edits = append(*edits, change.Edit{IfVersion: version, UpdateGroup: &change.UpdateGroup{Group: group, Name: u.Name, Description: u.Description}})
 	}
 	return nil
 }
 
-func Rule(field string, r client.Rule) (state.RuleSpec, error) {
+func Rule(field string, r client.Rule) (model.RuleSpec, error) {
 	rule, peerName, err := ruletext.Compile(r)
 	if err != nil {
-		return state.RuleSpec{}, frame.Under(field, frame.Fail(client.CodeInvalid, err.Field, "%s", err.Message))
+		return model.RuleSpec{}, frame.Under(field, frame.Fail(client.CodeInvalid, err.Field, "%s", err.Message))
 	}
 	term, bad := compileTerm(r.Term)
 	if bad != nil {
-		return state.RuleSpec{}, frame.Under(field, bad)
+		return model.RuleSpec{}, frame.Under(field, bad)
 	}
-	return state.RuleSpec{Rule: rule, PeerName: peerName, Description: r.Description, Term: term}, nil
+	return model.RuleSpec{Rule: rule, PeerName: peerName, Description: r.Description, Term: term}, nil
 }
 
-func compileRules(rules []client.Rule) ([]state.RuleSpec, error) {
-	specs := make([]state.RuleSpec, len(rules))
+func compileRules(rules []client.Rule) ([]model.RuleSpec, error) {
+	specs := make([]model.RuleSpec, len(rules))
 	for i, r := range rules {
 		var err error
 		if specs[i], err = Rule(fmt.Sprintf("rules[%d]", i), r); err != nil {
@@ -229,8 +230,8 @@ func compileRules(rules []client.Rule) ([]state.RuleSpec, error) {
 	return specs, nil
 }
 
-func compileRemoval(r *client.RemoveRule) (*state.RemoveRule, error) {
-	out := &state.RemoveRule{Group: view.GroupRef(r.Group)}
+func compileRemoval(r *client.RemoveRule) (*change.RemoveRule, error) {
+	out := &change.RemoveRule{Group: view.GroupRef(r.Group)}
 	if (r.Rule == nil) == (r.ID == "") {
 		return nil, frame.Fail(client.CodeInvalid, "id", "name the rule by its id or by its content (rule), and not by both")
 	}
@@ -246,21 +247,21 @@ func compileRemoval(r *client.RemoveRule) (*state.RemoveRule, error) {
 	return out, nil
 }
 
-func compileVM(v *client.VMSpec) *state.CreateVM {
-	return &state.CreateVM{
-		Name: v.Name, Size: state.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
+func compileVM(v *client.VMSpec) *change.CreateVM {
+	return &change.CreateVM{
+		Name: v.Name, Size: model.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
 		Groups: view.GroupRefs(v.Groups), NoGroups: v.Groups != nil && len(v.Groups) == 0,
 		Image: string(v.Image), Snapshot: SnapshotRef(v.FromSnapshot), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData, Zone: v.Zone,
 	}
 }
 
-func compileVMUpdate(u *client.UpdateVM) *state.UpdateVM {
-	out := &state.UpdateVM{VM: view.VMRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB, Zone: u.RequiredZone}
+func compileVMUpdate(u *client.UpdateVM) *change.UpdateVM {
+	out := &change.UpdateVM{VM: view.VMRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB, Zone: u.RequiredZone}
 	if u.Groups != nil {
 		out.Groups = new(view.GroupRefs(*u.Groups))
 	}
 	if u.CPUs != 0 || u.MemoryMiB != 0 {
-		out.Size = &state.Size{CPUs: u.CPUs, MemoryMiB: u.MemoryMiB}
+		out.Size = &model.Size{CPUs: u.CPUs, MemoryMiB: u.MemoryMiB}
 	}
 	return out
 }

@@ -5,11 +5,11 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 )
 
-func compileTake(spec *client.FloatingSpec) (*state.Take, error) {
-	out := new(state.Take)
+func compileTake(spec *client.FloatingSpec) (*change.Take, error) {
+	out := new(change.Take)
 	if spec.VM != "" {
 		out.VM = new(view.VMRef(spec.VM))
 	}

@@ -2,9 +2,9 @@ package compile
 
 import (
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 )
 
-func Limits(p client.LimitsPatch) state.LimitsPatch {
-	return state.LimitsPatch{Bandwidth: p.BandwidthMbit, DiskIOPS: p.DiskIOPS, DiskMiB: p.DiskMiBPerSecond}
+func Limits(p client.LimitsPatch) change.LimitsPatch {
+	return change.LimitsPatch{Bandwidth: p.BandwidthMbit, DiskIOPS: p.DiskIOPS, DiskMiB: p.DiskMiBPerSecond}
 }

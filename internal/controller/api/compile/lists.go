@@ -7,12 +7,11 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-func compilePutList(in *client.PutAddressList, out *state.Edit) (err error) {
+func compilePutList(in *client.PutAddressList, out *change.Edit) (err error) {
 	if in.Entries == nil {
 		return frame.Fail(client.CodeInvalid, "entries", "give all the list's entries; to empty it, give []")
 	}
@@ -28,7 +27,7 @@ func compilePutList(in *client.PutAddressList, out *state.Edit) (err error) {
 	return err
 }
 
-func compileDeleteList(in *client.DeleteAddressList, out *state.Edit) (err error) {
+func compileDeleteList(in *client.DeleteAddressList, out *change.Edit) (err error) {
 	out.DeleteList = &change.DeleteList{Name: ruletext.ListName(in.Name)}
 	out.IfVersion, err = view.ParseETag(in.IfMatch)
 	return err

@@ -3,7 +3,7 @@ package compile
 import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/core/seed"
 )
 
@@ -17,7 +17,7 @@ type seedChecker struct {
 }
 
 // clean gives the keys the one form that guests read. User data stays packed, and so takes no more room than in the request.
-func (c *seedChecker) clean(v *state.CreateVM) (err error) {
+func (c *seedChecker) clean(v *change.CreateVM) (err error) {
 	if v.SSHKeys, err = seed.Keys(v.SSHKeys...); err != nil {
 		return frame.Fail(client.CodeInvalid, "ssh_keys", "%s", err)
 	}

@@ -4,14 +4,14 @@ import (
 	"cmp"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-func SnapshotRef(ref client.SnapshotID) state.SnapshotRef {
+func SnapshotRef(ref client.SnapshotID) model.SnapshotRef {
 	if s, ok := id.ParseSnapshot(string(ref)); ok {
-		return state.SnapshotRef{ID: s}
+		return model.SnapshotRef{ID: s}
 	}
-	return state.SnapshotRef{Name: cmp.Or(fold.Text(ref), string(ref))} // Blanks must not pass for no snapshot.
+	return model.SnapshotRef{Name: cmp.Or(fold.Text(ref), string(ref))} // Blanks must not pass for no snapshot.
 }

@@ -12,7 +12,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/compile"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -30,7 +33,7 @@ type Condition struct {
 	ofGroup bool
 }
 
-func (c Condition) put(e *state.Edit) {
+func (c Condition) put(e *change.Edit) {
 	if m := cmp.Or(e.AddMember, e.RemoveMember); m != nil && c.ofGroup {
 		m.IfGroup = c.version
 	} else {
@@ -49,7 +52,7 @@ func One(ctx context.Context, s *frame.Server, in *Editing, body string, edit cl
 	if err != nil {
 		return nil, err
 	}
-	change, when := &state.Change{}, Condition{version: version, ofGroup: hasGroup && tag == in.IfMatch}
+	change, when := &change.Change{}, Condition{version: version, ofGroup: hasGroup && tag == in.IfMatch}
 	if !hasGroup && !hasVM && r.PathValue("list") == "" {
 		change.IfPolicy, when.version = version, 0
 	}
@@ -66,30 +69,30 @@ func InEdits(edit int, kind, field string) string {
 }
 
 // Compile gives a change the request's edits. The function that it returns points a later refusal at the field that caused it.
-func Compile(ctx context.Context, s *frame.Server, change *state.Change, edits []client.Edit, when Condition, locate locator) (located func(error) error, _ error) {
+func Compile(ctx context.Context, s *frame.Server, change *change.Change, edits []client.Edit, when Condition, locate locator) (located func(error) error, _ error) {
 	from, err := compileAll(ctx, s, change, edits, when, locate)
 	return func(err error) error { return from.locate(err, locate) }, err
 }
 
-func compileAll(ctx context.Context, s *frame.Server, change *state.Change, edits []client.Edit, when Condition, locate locator) (origins, error) {
-	if len(edits) == 0 || len(edits) > state.MaxEdits {
-		return nil, frame.Fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", state.MaxEdits, len(edits))
+func compileAll(ctx context.Context, s *frame.Server, ch *change.Change, edits []client.Edit, when Condition, locate locator) (origins, error) {
+	if len(edits) == 0 || len(edits) > model.MaxEdits {
+		return nil, frame.Fail(client.CodeInvalid, "edits", "a change has from 1 to %d edits, and this one has %d", model.MaxEdits, len(edits))
 	}
 	c := frame.CallerOf(ctx)
-	change.Tenant = c.Tenant
-	change.Edits = make([]state.Edit, 0, len(edits))
+	ch.Tenant = c.Tenant
+	ch.Edits = make([]change.Edit, 0, len(edits))
 	comp := compile.Compiler{Host: func(ref client.HostID) (id.Host, error) { return hostForPlacement(ctx, s, ref) }}
 	from := make(origins, 0, len(edits))
 	for i := range edits {
-		kind, err := comp.Compile(&edits[i], &change.Edits)
+		kind, err := comp.Compile(&edits[i], &ch.Edits)
 		if err != nil {
 			if e, ok := errors.AsType[*client.Error](err); ok {
 				e.Field = locate(i, kind, e.Field)
 			}
 			return nil, err
 		}
-		for len(from) < len(change.Edits) {
-			when.put(&change.Edits[len(from)])
+		for len(from) < len(ch.Edits) {
+			when.put(&ch.Edits[len(from)])
 			from = append(from, origin{i, kind})
 		}
 	}
@@ -97,14 +100,14 @@ func compileAll(ctx context.Context, s *frame.Server, change *state.Change, edit
 }
 
 // Change compiles edits into a change and commits it.
-func Change(ctx context.Context, s *frame.Server, w frame.Waiting, change *state.Change, edits []client.Edit, when Condition, locate locator) (*frame.Reply[client.Change], error) {
+func Change(ctx context.Context, s *frame.Server, w frame.Waiting, change *change.Change, edits []client.Edit, when Condition, locate locator) (*frame.Reply[client.Change], error) {
 	from, err := compileAll(ctx, s, change, edits, when, locate)
 	if err != nil {
 		return nil, err
 	}
 	c := frame.CallerOf(ctx)
 	s.MarkUnseen(change)
-	out, err := s.Commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (frame.Goal, []client.EditResult) {
+	out, err := s.Commit(ctx, w, &apply.Command{Change: change}, func(r *model.Result) (frame.Goal, []client.EditResult) {
 		ofEach, _ := change.Results(r.Made)
 		results := make([]client.EditResult, len(edits))
 		for i := range ofEach {
@@ -126,7 +129,7 @@ type origins []origin
 
 // locate points a refusal at the field of the request that caused it.
 func (from origins) locate(err error, locate locator) error {
-	e, ok := errors.AsType[*state.Error](err)
+	e, ok := errors.AsType[*model.Error](err)
 	if !ok || e.Edit == 0 {
 		return err
 	}
@@ -136,7 +139,7 @@ func (from origins) locate(err error, locate locator) error {
 }
 
 // show adds a compiled edit's result to that of the request's edit, which creates at most one VM.
-func show(cal state.Calendar, r *state.EditResult, to *client.EditResult) {
+func show(cal model.Calendar, r *change.EditResult, to *client.EditResult) {
 	if r.Group != 0 {
 		to.Group = client.GroupID(r.Group.String())
 	}
@@ -152,7 +155,7 @@ func show(cal state.Calendar, r *state.EditResult, to *client.EditResult) {
 	if r.Floating != 0 {
 		to.Address, to.Taken = r.Floating.String(), cal.Date(r.Taken).Time()
 	}
-	if n := r.Blocks; n != (state.BlockCounts{}) {
+	if n := r.Blocks; n != (model.BlockCounts{}) {
 		to.Blocks = client.BlockCounts{Added: n.Added, Removed: n.Removed, Outlasting: n.Outlasting}
 	}
 	if r.List != nil {
@@ -172,13 +175,13 @@ func hostForPlacement(ctx context.Context, s *frame.Server, ref client.HostID) (
 	if !frame.CallerOf(ctx).Fresh {
 		return ResolveHost(ctx, s, ref)
 	}
-	var h state.Host
+	var h model.Host
 	var err error
-	s.Backend.Peek(func(st *state.State) { h, err = view.FindHost(st, ref) })
+	s.Backend.Peek(func(st *store.View) { h, err = view.FindHost(st, ref) })
 	return h.ID, err
 }
 
 // AwaitFleet describes a change that every host must enforce.
-func AwaitFleet(*state.Result) (frame.Goal, []client.EditResult) {
+func AwaitFleet(*model.Result) (frame.Goal, []client.EditResult) {
 	return frame.Goal{Tenant: id.Fleet}, nil
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -15,6 +16,6 @@ func ResolveHost(ctx context.Context, s *frame.Server, ref client.HostID) (id.Ho
 	if h, ok := id.ParseHost(string(ref)); ok {
 		return h, nil
 	}
-	found, err := frame.Show(ctx, s, func(st *state.State, _ *frame.Caller) (state.Host, error) { return view.FindHost(st, ref) })
+	found, err := frame.Show(ctx, s, func(st *store.View, _ *frame.Caller) (model.Host, error) { return view.FindHost(st, ref) })
 	return found.Body.ID, err
 }

@@ -6,16 +6,16 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // blocks lists those that deny one VM its side of the flow.
-func (q *question) blocks(d policy.Direction, self, peer end) []*state.Block {
+func (q *question) blocks(d policy.Direction, self, peer end) []*model.Block {
 	if self.vm == nil {
 		return nil
 	}
-	return slices.DeleteFunc(q.st.BlocksHolding(q.tenant, peer.addr), func(b *state.Block) bool { return !b.Flows.Matches(d, q.proto, q.port, peer.addr) })
+	return slices.DeleteFunc(q.st.BlocksHolding(q.tenant, peer.addr), func(b *model.Block) bool { return !b.Flows.Matches(d, q.proto, q.port, peer.addr) })
 }
 
 // noteBlocks reports whether any block denies the side, and names the first few.
@@ -35,5 +35,5 @@ func (q *question) noteBlocks(side *client.Side, d policy.Direction, self, peer 
 
 // surelyBlocked reports whether a block that every host enforces denies one VM its side of the flow.
 func (q *question) surelyBlocked(d policy.Direction, self, peer end) bool {
-	return slices.ContainsFunc(q.blocks(d, self, peer), func(b *state.Block) bool { return q.st.Enforced(q.tenant, b.Added) })
+	return slices.ContainsFunc(q.blocks(d, self, peer), func(b *model.Block) bool { return q.st.Enforced(q.tenant, b.Added) })
 }

@@ -7,14 +7,15 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func (s routes) drops(ctx context.Context, in *view.VMRead) (*frame.Reply[client.Drops], error) {
-	found, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (*state.VM, error) { return view.FindVM(c, st, in.VM) })
+	found, err := frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (*model.VM, error) { return view.FindVM(c, st, in.VM) })
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -25,7 +25,7 @@ func (s routes) explainRoutes() {
 const factCost = 128
 
 // facts is the size of the table that holdUp may build.
-func (q *question) facts(st *state.State) int {
+func (q *question) facts(st *store.View) int {
 	if st.Settled(q.tenant) {
 		return 0
 	}
@@ -50,8 +50,8 @@ func (s routes) explain(ctx context.Context, in *struct {
 	}
 	var holdUp string
 	var oldest id.Version
-	isLong := func(st *state.State) bool { return q.facts(st) > frame.LongList }
-	out, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *state.State, c *frame.Caller) (out client.Explanation, err error) {
+	isLong := func(st *store.View) bool { return q.facts(st) > frame.LongList }
+	out, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *store.View, c *frame.Caller) (out client.Explanation, err error) {
 		q.st = st
 		if q.from, err = findEnd(c, st, "from", in.From); err != nil {
 			return out, err

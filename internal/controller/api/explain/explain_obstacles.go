@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -62,11 +62,11 @@ func noteObstacle(out *client.Explanation, format string, args ...any) {
 }
 
 // noteVM names what keeps one end's VM from taking part in an allowed flow.
-func (q *question) noteVM(out *client.Explanation, e end, seen state.Seen) {
+func (q *question) noteVM(out *client.Explanation, e end, seen model.Seen) {
 	if host, _ := q.st.Host(e.vm.Host); wire.MayHaveShed(host.Faults, q.tenant) {
 		noteObstacle(out, "the host of VM %s could not keep up with the tenant's changes, and denies its traffic until it has loaded them", e)
 	}
-	if seen.Status != state.StatusRunning {
+	if seen.Status != model.StatusRunning {
 		noteObstacle(out, "VM %s is %s: %s", e, seen.Status, seen.Reason)
 	} else if seen.Signs.Has(vm.AtFlowLimit) && (e.addr == q.to.addr || q.to.vm == nil) {
 		noteObstacle(out, "VM %s is %s, but %s", e, seen.Status, vm.AtFlowLimit)

@@ -2,7 +2,7 @@ package explain
 
 import (
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -15,7 +15,7 @@ func (q *question) isPublic(a policy.Addr) bool {
 }
 
 // secondFlight is the call as the holder of the floating address gets it.
-func (q *question) secondFlight(holder *state.VM) *question {
+func (q *question) secondFlight(holder *model.VM) *question {
 	in := *q
 	in.from = end{addr: q.from.vm.Floating, masqueraded: q.from.vm.Floating == 0}
 	switch h := q.st.Ledger().Host(q.from.vm.Host); {

@@ -8,21 +8,22 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // end is one end of a flow: one of the tenant's VMs, or a bare address.
 type end struct {
-	vm   *state.VM
+	vm   *model.VM
 	addr policy.Addr
 	// masqueraded says that the end is a VM of this cloud, which shows only its host's address.
 	masqueraded bool
 }
 
 // findEnd finds a VM by its id, name or address. Any other address stays bare, whoever has it.
-func findEnd(c *frame.Caller, st *state.State, field, ref string) (end, error) {
+func findEnd(c *frame.Caller, st *store.View, field, ref string) (end, error) {
 	if addr, err := netip.ParseAddr(strings.TrimSpace(ref)); err == nil && addr.Is4() {
 		return end{vm: st.VMAt(c.Tenant, policy.AddrFrom(addr)), addr: policy.AddrFrom(addr)}, nil
 	}
@@ -52,7 +53,7 @@ func (e end) policyEnd() policy.End {
 
 // question is a flow to explain, with the state that judges it.
 type question struct {
-	st       *state.State
+	st       *store.View
 	tenant   id.Tenant
 	from, to end
 	proto    policy.Proto

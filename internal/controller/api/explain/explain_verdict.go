@@ -7,7 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -74,7 +74,7 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 	var names, reasons, nearMisses []string
 	peerGroups := q.groupsOf(peer)
 	for _, member := range self.vm.Groups {
-		g := q.st.Group(q.tenant, state.GroupRef{ID: member})
+		g := q.st.Group(q.tenant, model.GroupRef{ID: member})
 		names = append(names, g.Name)
 		for _, r := range g.Rules {
 			switch {

@@ -11,7 +11,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -30,8 +31,8 @@ const (
 
 // A flowListing is one request for a VM's flows.
 type flowListing struct {
-	st       *state.State
-	vm       *state.VM
+	st       *store.View
+	vm       *model.VM
 	operator bool
 	query    vm.FlowsQuery
 	// hosts are those to ask, with the VM's own first.
@@ -50,7 +51,7 @@ func (s routes) flows(ctx context.Context, in *struct {
 	if in.Limit < 1 || in.Limit > mostFlows {
 		return nil, frame.Fail(client.CodeInvalid, "limit", "the limit is from 1 to %d, and not %d", mostFlows, in.Limit)
 	}
-	planned, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (*flowListing, error) {
+	planned, err := frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (*flowListing, error) {
 		return planListing(c, st, in.VM, in.Peer, in.Limit)
 	})
 	if err != nil {
@@ -80,7 +81,7 @@ func (s routes) flows(ctx context.Context, in *struct {
 		return nil, hasNoFlows(l.vm)
 	}
 	// The state is read again, since a flow may rest on a VM or a rule that came while the hosts were asked.
-	out, err := frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (client.Flows, error) {
+	out, err := frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (client.Flows, error) {
 		if v := st.FindVM(l.vm.ID); v != nil {
 			l.st, l.vm = st, v
 		}
@@ -96,7 +97,7 @@ func (s routes) flows(ctx context.Context, in *struct {
 	return out, err
 }
 
-func planListing(c *frame.Caller, st *state.State, ref client.VMID, peerRef string, limit int) (*flowListing, error) {
+func planListing(c *frame.Caller, st *store.View, ref client.VMID, peerRef string, limit int) (*flowListing, error) {
 	v, err := view.FindVM(c, st, ref)
 	if err != nil {
 		return nil, err
@@ -104,7 +105,7 @@ func planListing(c *frame.Caller, st *state.State, ref client.VMID, peerRef stri
 	if err := c.MustHandle(v); err != nil {
 		return nil, err
 	}
-	if status, _ := st.Status(v); status == state.StatusStopped {
+	if status, _ := st.Status(v); status == model.StatusStopped {
 		return nil, hasNoFlows(v)
 	}
 	l := &flowListing{st: st, vm: v, operator: c.IsOperator(), hosts: []id.Host{v.Host}}
@@ -136,7 +137,7 @@ func planListing(c *frame.Caller, st *state.State, ref client.VMID, peerRef stri
 	return l, nil
 }
 
-func hasNoFlows(v *state.VM) error {
+func hasNoFlows(v *model.VM) error {
 	return frame.Fail(client.CodeConflict, "", "%s: %v", v.Name, vm.ErrNotRunning)
 }
 
@@ -188,7 +189,7 @@ func (l *flowListing) describeConnections(found *vm.Flows) {
 	for _, c := range found.Connections {
 		peer := end{addr: c.PeerAddr}
 		if c.PeerVM != 0 {
-			peer.vm = l.st.VM(l.vm.Tenant, state.VMRef{ID: c.PeerVM})
+			peer.vm = l.st.VM(l.vm.Tenant, model.VMRef{ID: c.PeerVM})
 		}
 		// A record outlasts its peer, and its host may have yet to hear of a detachment.
 		if c.PeerVM != 0 && peer.vm == nil || c.Floating != 0 && c.Floating != l.vm.Floating {

@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/trail"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -26,18 +26,18 @@ const longestLift = 2 * time.Minute
 type ruleless struct {
 	index int // in the listing
 	// ends has the VM, and its peer if that is the tenant's too.
-	ends []*state.VM
+	ends []*model.VM
 }
 
 // A spell is a quarantine, which may have ended.
 type spell struct {
 	client.Quarantine
 	// until is when its end was enforced.
-	until state.Time
+	until model.Time
 }
 
 // spellsOf takes those of a VM or, if that is zero, of the tenant.
-func spellsOf(cal state.Calendar, v id.VM, list []state.Quarantine, until state.Time) (spells []spell) {
+func spellsOf(cal model.Calendar, v id.VM, list []model.Quarantine, until model.Time) (spells []spell) {
 	for _, q := range view.Quarantines(cal, nil, list) {
 		q.WholeTenant = v == 0
 		spells = append(spells, spell{q, until})
@@ -45,13 +45,13 @@ func spellsOf(cal state.Calendar, v id.VM, list []state.Quarantine, until state.
 	return spells
 }
 
-func (l *flowListing) describeRefusals(found *vm.Flows, now state.Time) {
+func (l *flowListing) describeRefusals(found *vm.Flows, now model.Time) {
 	l.out.TotalRefusals = found.AllRefusals
 	for _, r := range found.Refusals {
 		if r.Reason >= packet.Reasons {
 			continue
 		}
-		at, peer, vms := now.Add(-r.Age), end{addr: r.Peer}, []*state.VM{l.vm}
+		at, peer, vms := now.Add(-r.Age), end{addr: r.Peer}, []*model.VM{l.vm}
 		if v := l.st.VMAt(l.vm.Tenant, r.Peer); v != nil && v.Created < at {
 			peer.vm, vms = v, append(vms, v)
 		}
@@ -80,7 +80,7 @@ func (s routes) blameQuarantines(ctx context.Context, l *flowListing) {
 	}
 	oldest := l.out.Refusals[l.ruleless[len(l.ruleless)-1].index].At
 	err := trail.InHistory(ctx, s.Server, func(ctx context.Context, view *history.View, newest id.Version) error {
-		q := history.Query{Through: newest, Since: cal.When(state.DateOf(oldest)).Add(-longestLift), Abridged: true}
+		q := history.Query{Through: newest, Since: cal.When(model.DateOf(oldest)).Add(-longestLift), Abridged: true}
 		for v := range spells {
 			ended, err := s.endedSpells(ctx, view, q, l.vm.Tenant, v)
 			if err != nil {
@@ -98,10 +98,10 @@ func (s routes) blameQuarantines(ctx context.Context, l *flowListing) {
 	}
 }
 
-func blame(cal state.Calendar, r *client.RefusedPacket, ends []*state.VM, spells map[id.VM][]spell) {
+func blame(cal model.Calendar, r *client.RefusedPacket, ends []*model.VM, spells map[id.VM][]spell) {
 	for _, v := range ends {
 		for _, cut := range slices.Concat(spells[0], spells[v.ID]) {
-			if r.At.Before(cut.Since) || cal.When(state.DateOf(r.At)) > cut.until {
+			if r.At.Before(cut.Since) || cal.When(model.DateOf(r.At)) > cut.until {
 				continue
 			}
 			r.Reason, r.Description = "quarantined", fmt.Sprintf("%s was cut off by %s", v.Name, cut.Quarantine)
@@ -124,8 +124,8 @@ func (s routes) endedSpells(ctx context.Context, view *history.View, q history.Q
 	if len(view.Gaps(q)) > 0 {
 		return nil, errHistoryLacks
 	}
-	var lifts []*state.Record
-	err := view.Scan(ctx, q, func(r *state.Record) bool {
+	var lifts []*model.Record
+	err := view.Scan(ctx, q, func(r *model.Record) bool {
 		if len(liftedBy(r, v)) > 0 {
 			lifts = append(lifts, r)
 		}
@@ -141,8 +141,8 @@ func (s routes) endedSpells(ctx context.Context, view *history.View, q history.Q
 	return ended, err
 }
 
-func liftedBy(r *state.Record, v id.VM) []state.Quarantine {
-	var before, after []state.Quarantine
+func liftedBy(r *model.Record, v id.VM) []model.Quarantine {
+	var before, after []model.Quarantine
 	if v == 0 && r.Cut != nil {
 		before, after = r.Cut[0], r.Cut[1]
 	}
@@ -151,5 +151,5 @@ func liftedBy(r *state.Record, v id.VM) []state.Quarantine {
 			before, after = c.Before.Quarantines, c.After.Quarantines
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(before), func(q state.Quarantine) bool { return slices.ContainsFunc(after, q.SameKind) })
+	return slices.DeleteFunc(slices.Clone(before), func(q model.Quarantine) bool { return slices.ContainsFunc(after, q.SameKind) })
 }

@@ -15,7 +15,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/trail"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -59,10 +60,10 @@ func (s routes) addressOwner(ctx context.Context, in *struct {
 }
 
 func (s routes) addressOwnerNow(ctx context.Context, a policy.Addr) (*frame.Reply[client.AddressOwner], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (client.AddressOwner, error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (client.AddressOwner, error) {
 		v, f := st.Holder(a), st.FindFloating(a)
 		out := client.AddressOwner{Address: a.String(), Floating: f != nil}
-		var owner state.Tenant
+		var owner model.Tenant
 		switch {
 		case v != nil:
 			owner, _ = st.Tenant(v.Tenant)
@@ -80,10 +81,10 @@ func (s routes) addressOwnerNow(ctx context.Context, a policy.Addr) (*frame.Repl
 const heldNow = "since the restore, hosts may still serve what came after the backup, so any VM may have the address"
 
 // doubtsAt words why others than the log says may have sent from an address at a time. For the present it does without a history that fails.
-func (s routes) doubtsAt(ctx context.Context, a policy.Addr, at state.Time, present bool) (lingering, held []string, err error) {
+func (s routes) doubtsAt(ctx context.Context, a policy.Addr, at model.Time, present bool) (lingering, held []string, err error) {
 	rolling := true
 	if present {
-		s.Backend.Peek(func(st *state.State) {
+		s.Backend.Peek(func(st *store.View) {
 			rolling = len(slices.Collect(st.Ledger().Rolling())) > 0
 			if st.Ledger().Restoring() {
 				held = []string{heldNow}
@@ -108,13 +109,13 @@ func (s routes) doubtsAt(ctx context.Context, a policy.Addr, at state.Time, pres
 // A handover is a change of an address, with the time by which hosts enforced it. That may be StillPending, or zero if it lies in a gap.
 type handover struct {
 	version      id.Version
-	at, enforced state.Time
+	at, enforced model.Time
 }
 
 // handovers lists the records of a query that are wanted, up to one more than mostHandovers.
-func handovers(ctx context.Context, s *frame.Server, v *history.View, q history.Query, wanted func(*state.Record) bool) (list []handover, _ error) {
-	var records []*state.Record
-	err := v.Scan(ctx, q, func(r *state.Record) bool {
+func handovers(ctx context.Context, s *frame.Server, v *history.View, q history.Query, wanted func(*model.Record) bool) (list []handover, _ error) {
+	var records []*model.Record
+	err := v.Scan(ctx, q, func(r *model.Record) bool {
 		if wanted(r) {
 			records = append(records, r)
 		}
@@ -129,13 +130,13 @@ func handovers(ctx context.Context, s *frame.Server, v *history.View, q history.
 }
 
 // rolloutOf finds a trail's record of a version, if there is one, and when that was enforced. Only a search by the tenant gives a large record's heading.
-func rolloutOf(ctx context.Context, s *frame.Server, v *history.View, t id.Tenant, version id.Version) (found *state.Record, enforced state.Time, _ error) {
+func rolloutOf(ctx context.Context, s *frame.Server, v *history.View, t id.Tenant, version id.Version) (found *model.Record, enforced model.Time, _ error) {
 	q := history.Query{Keys: []history.Key{history.Tenant(t)}, After: version - 1, Through: version, Abridged: true}
-	err := v.Scan(ctx, q, func(r *state.Record) bool { found = r; return false })
+	err := v.Scan(ctx, q, func(r *model.Record) bool { found = r; return false })
 	if err != nil || found == nil {
 		return nil, 0, err
 	}
-	times, err := trail.EnforcedAt(ctx, s, []*state.Record{found})
+	times, err := trail.EnforcedAt(ctx, s, []*model.Record{found})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -145,11 +146,11 @@ func rolloutOf(ctx context.Context, s *frame.Server, v *history.View, t id.Tenan
 func versionMoment(v id.Version) string { return strconv.FormatUint(uint64(v), 10) }
 
 // formerSenders lists the VMs that had lost an address by a period's start, and could still send from it then.
-func formerSenders(ctx context.Context, s *frame.Server, a policy.Addr, from, until state.Time) (senders []client.AddressTenure, _ error) {
+func formerSenders(ctx context.Context, s *frame.Server, a policy.Addr, from, until model.Time) (senders []client.AddressTenure, _ error) {
 	var losses []handover
 	err := trail.InHistory(ctx, s, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
 		q := history.Query{Keys: []history.Key{history.Address(a)}, Through: newest, Until: from, NewestFirst: true, Abridged: true}
-		losses, err = handovers(ctx, s, v, q, func(r *state.Record) bool { return history.FormerHolder(r, a) != 0 })
+		losses, err = handovers(ctx, s, v, q, func(r *model.Record) bool { return history.FormerHolder(r, a) != 0 })
 		return err
 	})
 	if err != nil {
@@ -169,11 +170,11 @@ func formerSenders(ctx context.Context, s *frame.Server, a policy.Addr, from, un
 }
 
 // restoresDuring words the holds after restores that overlap a period.
-func restoresDuring(ctx context.Context, s *frame.Server, from, until state.Time) (holds []string, _ error) {
+func restoresDuring(ctx context.Context, s *frame.Server, from, until model.Time) (holds []string, _ error) {
 	err := trail.InHistory(ctx, s, func(ctx context.Context, v *history.View, _ id.Version) error {
 		var restores []id.Version
 		trails := []id.Tenant{id.Fleet}
-		s.Backend.Peek(func(st *state.State) {
+		s.Backend.Peek(func(st *store.View) {
 			restores = st.Ledger().Restores()
 			for _, t := range st.Tenants("", client.MaxPage).Items { // Before release 0.5.0, only tenants' records waited for the hold's end.
 				trails = append(trails, t.ID)
@@ -198,7 +199,7 @@ func restoresDuring(ctx context.Context, s *frame.Server, from, until state.Time
 }
 
 // holdOf goes by the first trail that has waited for a restore. It gives zeros if the history has none.
-func holdOf(ctx context.Context, s *frame.Server, v *history.View, restore id.Version, trails []id.Tenant) (began, ended state.Time, _ error) {
+func holdOf(ctx context.Context, s *frame.Server, v *history.View, restore id.Version, trails []id.Tenant) (began, ended model.Time, _ error) {
 	for _, t := range trails {
 		r, enforced, err := rolloutOf(ctx, s, v, t, restore)
 		if err != nil {
@@ -213,7 +214,7 @@ func holdOf(ctx context.Context, s *frame.Server, v *history.View, restore id.Ve
 
 // addHolders lists whoever could send from the whole address at the period's start, and after each change within it.
 func (p *portSearch) addHolders(ctx context.Context) error {
-	addr, from, until := p.query.Public.Addr, state.Time(p.query.During.From), state.Time(p.query.During.Until)
+	addr, from, until := p.query.Public.Addr, model.Time(p.query.During.From), model.Time(p.query.During.Until)
 	var changes []handover
 	err := trail.InHistory(ctx, p.Server, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
 		q := history.Query{Keys: []history.Key{history.Address(addr)}, Through: newest, Since: from + 1, Until: until, Abridged: true}
@@ -221,7 +222,7 @@ func (p *portSearch) addHolders(ctx context.Context) error {
 		if lacksVersions(v, q) {
 			p.gap("the history lacks some changes of that period, as after a restore, so others may have had the address too")
 		}
-		changes, err = handovers(ctx, p.Server, v, q, func(*state.Record) bool { return true })
+		changes, err = handovers(ctx, p.Server, v, q, func(*model.Record) bool { return true })
 		return err
 	})
 	if err != nil {
@@ -256,7 +257,7 @@ func (p *portSearch) addTenures(ctx context.Context, changes []handover) (unansw
 		owner, err := addressOwnerAt(ctx, p.Server, moment, p.query.Public.Addr)
 		until := p.DateOf(h.at)
 		if owner.Body.VM != "" {
-			until = p.DateOf(min(cmp.Or(h.enforced, trail.StillPending), state.Time(p.query.During.Until)))
+			until = p.DateOf(min(cmp.Or(h.enforced, trail.StillPending), model.Time(p.query.During.Until)))
 		}
 		switch last := len(p.out.Holders) - 1; {
 		case client.CodeOf(err) == client.CodeNotFound:

@@ -15,8 +15,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/trail"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -30,9 +30,9 @@ type InPast struct {
 }
 
 // lookBack runs work on the past at a moment. A time stands for the last version before it that has one of the keys, and is passed on.
-func lookBack(ctx context.Context, s *frame.Server, moment string, keys []history.Key, work func(context.Context, *history.View, *history.Past, state.Time) error) error {
+func lookBack(ctx context.Context, s *frame.Server, moment string, keys []history.Key, work func(context.Context, *history.View, *history.Past, model.Time) error) error {
 	return trail.InHistory(ctx, s, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
-		past, at := &history.Past{Store: s.Opts.History, Peek: s.Backend.Peek, For: frame.CallerOf(ctx).Tenant}, state.Time(0)
+		past, at := &history.Past{Store: s.Opts.History, Peek: s.Backend.Peek, For: frame.CallerOf(ctx).Tenant}, model.Time(0)
 		if n, notVersion := strconv.ParseUint(moment, 10, 64); notVersion == nil {
 			past.Version = id.Version(n)
 			if past.Version > newest {
@@ -53,11 +53,11 @@ func lookBack(ctx context.Context, s *frame.Server, moment string, keys []histor
 
 func addressOwnerAt(ctx context.Context, s *frame.Server, moment string, a policy.Addr) (*frame.Reply[client.AddressOwner], error) {
 	out := &frame.Reply[client.AddressOwner]{Body: client.AddressOwner{Address: a.String()}}
-	return out, lookBack(ctx, s, moment, []history.Key{history.Address(a)}, func(ctx context.Context, v *history.View, past *history.Past, at state.Time) error {
+	return out, lookBack(ctx, s, moment, []history.Key{history.Address(a)}, func(ctx context.Context, v *history.View, past *history.Past, at model.Time) error {
 		tenant, holder := past.Holder(ctx, a)
 		if tenant == id.Fleet {
 			var hint string
-			s.Backend.Peek(func(st *state.State) { hint = portHint(st, a) })
+			s.Backend.Peek(func(st *store.View) { hint = portHint(st, a) })
 			return frame.Fail(client.CodeNotFound, "address", "no VM or tenant had the address %s then%s", a, hint)
 		}
 		if holder != nil && at != 0 { // it may have been renamed since it got the address
@@ -66,14 +66,14 @@ func addressOwnerAt(ctx context.Context, s *frame.Server, moment string, a polic
 				return err
 			}
 			past.Version = max(past.Version, renamed)
-			holder.Name = cmp.Or(past.VM(ctx, tenant, state.VMRef{ID: holder.ID}), holder).Name
+			holder.Name = cmp.Or(past.VM(ctx, tenant, model.VMRef{ID: holder.ID}), holder).Name
 		}
 		owner := &out.Body
 		owner.Tenant, owner.Floating = client.TenantID(tenant.String()), holder == nil || holder.Addr != a
 		if holder != nil {
 			owner.VM, owner.VMName = client.VMID(holder.ID.String()), holder.Name
 		}
-		s.Backend.Peek(func(st *state.State) {
+		s.Backend.Peek(func(st *store.View) {
 			t, _ := st.Tenant(tenant)
 			owner.TenantName = t.Name
 		})
@@ -88,7 +88,7 @@ func addressOwnerAt(ctx context.Context, s *frame.Server, moment string, a polic
 
 func nameOfDeleted(ctx context.Context, v *history.View, tenant id.Tenant) (string, error) {
 	last, err := v.Last(ctx, history.Tenant(tenant))
-	return cmp.Or(last, &state.Record{}).Deleted, err
+	return cmp.Or(last, &model.Record{}).Deleted, err
 }
 
 const pastCovers = "This goes by the rules, address lists, blocks, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
@@ -97,9 +97,9 @@ const pastCovers = "This goes by the rules, address lists, blocks, memberships, 
 func (s routes) explainAt(ctx context.Context, moment string, q question, from, to string) (*frame.Reply[client.Explanation], error) {
 	out := &frame.Reply[client.Explanation]{}
 	keys := []history.Key{history.Tenant(q.tenant), history.Tenant(id.Fleet), history.Machines} // pools are the operators'
-	return out, lookBack(ctx, s.Server, moment, keys, func(ctx context.Context, v *history.View, past *history.Past, at state.Time) (err error) {
-		e := excerpt{past, state.Excerpt{Version: past.Version, Groups: map[id.Group]*state.Group{}, Ends: map[id.Group][]state.RuleEnd{}}}
-		e.Tenant = state.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant)}
+	return out, lookBack(ctx, s.Server, moment, keys, func(ctx context.Context, v *history.View, past *history.Past, at model.Time) (err error) {
+		e := excerpt{past, model.Excerpt{Version: past.Version, Groups: map[id.Group]*model.Group{}, Ends: map[id.Group][]model.RuleEnd{}}}
+		e.Tenant = model.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant)}
 		if q.from, err = e.addEnd(ctx, "from", from); err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (s routes) explainAt(ctx context.Context, moment string, q question, from, 
 			machines, known = past.Machines(ctx)
 		}
 		q.machines = slices.Values(machines)
-		s.Backend.Peek(func(st *state.State) {
+		s.Backend.Peek(func(st *store.View) {
 			q.st = st.With(&e.Excerpt)
 			if q.followFloating() {
 				out.Body = q.judge()
@@ -149,7 +149,7 @@ func (s routes) explainAt(ctx context.Context, moment string, q question, from, 
 }
 
 // rolloutsAt words the oldest change that hosts may not have enforced at a time: of the tenant's, and for a flow with the outside of the operators'.
-func (q *question) rolloutsAt(ctx context.Context, v *history.View, version id.Version, at state.Time) (obstacles []string, _ error) {
+func (q *question) rolloutsAt(ctx context.Context, v *history.View, version id.Version, at model.Time) (obstacles []string, _ error) {
 	if at == 0 {
 		return nil, nil
 	}
@@ -172,7 +172,7 @@ func (q *question) rolloutsAt(ctx context.Context, v *history.View, version id.V
 // excerpt gathers from the past what a question needs.
 type excerpt struct {
 	past *history.Past
-	state.Excerpt
+	model.Excerpt
 }
 
 // addEnd is findEnd for the past.
@@ -213,7 +213,7 @@ func (e *excerpt) addAddresses(ctx context.Context, addrs ...policy.Addr) {
 	}
 }
 
-func (e *excerpt) addVM(ctx context.Context, v *state.VM) {
+func (e *excerpt) addVM(ctx context.Context, v *model.VM) {
 	e.VMs = append(e.VMs, v)
 	const groupCost = 1 << 20 // of a full one, whose size is not known until it has been read
 	for _, key := range v.Groups {
@@ -224,14 +224,14 @@ func (e *excerpt) addVM(ctx context.Context, v *state.VM) {
 			return
 		}
 		name, rules, ends := e.past.Group(ctx, v.Tenant, key)
-		g := &state.Group{ID: key, Tenant: v.Tenant, Name: name}
+		g := &model.Group{ID: key, Tenant: v.Tenant, Name: name}
 		e.Groups[key], e.Ends[key] = g, ends
 		for _, r := range rules {
 			g.Rules = append(g.Rules, r.Rule)
 			if list, isList := model.ListNamed(r.PeerName); isList {
 				e.nameList(r.Rule.Peer, list)
 			} else if r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
-				e.Groups[r.Rule.Peer] = &state.Group{ID: r.Rule.Peer, Tenant: v.Tenant, Name: r.PeerName}
+				e.Groups[r.Rule.Peer] = &model.Group{ID: r.Rule.Peer, Tenant: v.Tenant, Name: r.PeerName}
 			}
 		}
 	}

@@ -16,7 +16,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/trail"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -31,7 +32,7 @@ type portRead struct {
 	Protocol string `query:"protocol" doc:"Only masqueraded flows of this protocol."`
 }
 
-func (in *portRead) compile(present state.Present) (*vm.PortQuery, error) {
+func (in *portRead) compile(present model.Present) (*vm.PortQuery, error) {
 	addr, err := view.ParseAddr(in.Address)
 	if err != nil {
 		return nil, err
@@ -73,7 +74,7 @@ func (in *portRead) compile(present state.Present) (*vm.PortQuery, error) {
 // A portSearch is one request for the owners of a port.
 type portSearch struct {
 	*frame.Server
-	st    *state.State
+	st    *store.View
 	query *vm.PortQuery
 	names map[vm.Sender]client.NamedVM
 	out   client.PortOwners
@@ -85,10 +86,10 @@ func (s routes) portOwners(ctx context.Context, in *portRead) (*frame.Reply[clie
 		return nil, err
 	}
 	p := portSearch{Server: s.Server, query: q, names: map[vm.Sender]client.NamedVM{}, out: client.PortOwners{
-		Address: q.Public.Addr.String(), Port: in.Port, From: s.DateOf(state.Time(q.During.From)), Until: s.DateOf(state.Time(q.During.Until)),
+		Address: q.Public.Addr.String(), Port: in.Port, From: s.DateOf(model.Time(q.During.From)), Until: s.DateOf(model.Time(q.During.Until)),
 		Masqueraded: []client.PortOwner{}, Holders: []client.AddressTenure{}, Gaps: []string{},
 	}}
-	if err := s.Read(ctx, func(st *state.State) error { p.st = st; return nil }); err != nil {
+	if err := s.Read(ctx, func(st *store.View) error { p.st = st; return nil }); err != nil {
 		return nil, err
 	}
 	present, former := p.st.Ledger().NATHosts(q.Public.Addr)
@@ -110,7 +111,7 @@ func (s routes) portOwners(ctx context.Context, in *portRead) (*frame.Reply[clie
 }
 
 // portHint ends the answer that nobody has a whole address.
-func portHint(st *state.State, a policy.Addr) string {
+func portHint(st *store.View, a policy.Addr) string {
 	if !st.IsNAT(a) {
 		return ""
 	}
@@ -162,7 +163,7 @@ func (p *portSearch) askLogs(ctx context.Context, present, former []id.Host) err
 		during := p.query.During
 		whole := during.Without(append(lost, uncovered(during, present, answers)...))
 		for _, left := range during.Without(whole) {
-			p.gap("the log may lack flows from %s to %s: %s", p.Calendar().Date(state.Time(left.From)), p.Calendar().Date(state.Time(left.Until)), why)
+			p.gap("the log may lack flows from %s to %s: %s", p.Calendar().Date(model.Time(left.From)), p.Calendar().Date(model.Time(left.Until)), why)
 		}
 	}
 	return nil
@@ -173,12 +174,12 @@ func (p *portSearch) askLogs(ctx context.Context, present, former []id.Host) err
 func (p *portSearch) beforeLastLeave(ctx context.Context) (part []vm.Period, err error) {
 	nat := policy.Endpoint{Addr: p.query.Public.Addr}
 	err = trail.InHistory(ctx, p.Server, func(ctx context.Context, v *history.View, newest id.Version) error {
-		q := history.Query{Keys: []history.Key{history.Machines}, Through: newest, Since: state.Time(p.query.During.From), NewestFirst: true}
+		q := history.Query{Keys: []history.Key{history.Machines}, Through: newest, Since: model.Time(p.query.During.From), NewestFirst: true}
 		if lacksVersions(v, q) {
 			part = []vm.Period{p.query.During}
 			return nil
 		}
-		return v.Scan(ctx, q, func(r *state.Record) bool {
+		return v.Scan(ctx, q, func(r *model.Record) bool {
 			if slices.Contains(r.Machines.Left, nat) && !slices.Contains(r.Machines.Came, nat) {
 				part = []vm.Period{{From: p.query.During.From, Until: policy.Time(r.At)}}
 			}
@@ -217,7 +218,7 @@ func (p *portSearch) addFlows(ctx context.Context, h id.Host, found *vm.PortUser
 	for _, f := range found.Flows {
 		o := client.PortOwner{
 			NamedVM: p.name(ctx, f.Sender), Protocol: ruletext.Describe(policy.Rule{Proto: policy.Proto(f.Proto)}).Protocol, Peer: f.Peer.Addr.String(),
-			SourcePort: int(f.Caller), Port: int(f.Public.Port), First: p.DateOf(state.Time(f.From)), Last: p.DateOf(state.Time(f.Until)), Host: client.HostID(h.String()),
+			SourcePort: int(f.Caller), Port: int(f.Public.Port), First: p.DateOf(model.Time(f.From)), Last: p.DateOf(model.Time(f.Until)), Host: client.HostID(h.String()),
 		}
 		if ruletext.HasPorts(policy.Proto(f.Proto)) {
 			o.Peer = f.Peer.String()
@@ -241,12 +242,12 @@ func (p *portSearch) name(ctx context.Context, s vm.Sender) client.NamedVM {
 	}
 	tenant, _ := p.st.Tenant(s.Tenant)
 	n := client.NamedVM{Tenant: client.TenantID(s.Tenant.String()), TenantName: tenant.Name, VM: client.VMID(s.VM.String())}
-	if v := p.st.VM(s.Tenant, state.VMRef{ID: s.VM}); v != nil {
+	if v := p.st.VM(s.Tenant, model.VMRef{ID: s.VM}); v != nil {
 		n.VMName = v.Name
 	} else {
 		_ = trail.InHistory(ctx, p.Server, func(ctx context.Context, v *history.View, _ id.Version) error {
 			last, err := v.Last(ctx, history.VM(s.Tenant, s.VM))
-			for _, c := range cmp.Or(last, &state.Record{}).VMs {
+			for _, c := range cmp.Or(last, &model.Record{}).VMs {
 				if c.ID == s.VM {
 					n.VMName = cmp.Or(c.After, c.Before).Name
 				}

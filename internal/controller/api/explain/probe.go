@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -56,7 +56,7 @@ func (s routes) probe(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	found, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (probing, error) { return findProbeEnds(c, st, in.Body, spec) })
+	found, err := frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (probing, error) { return findProbeEnds(c, st, in.Body, spec) })
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func compileProbe(in client.ProbeRequest) (*vm.Probe, error) {
 	}, nil
 }
 
-func findProbeEnds(c *frame.Caller, st *state.State, in client.ProbeRequest, spec *vm.Probe) (p probing, err error) {
+func findProbeEnds(c *frame.Caller, st *store.View, in client.ProbeRequest, spec *vm.Probe) (p probing, err error) {
 	if p.from.end, err = findEnd(c, st, "from", string(in.From)); err != nil {
 		return p, err
 	}

@@ -9,7 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -44,8 +45,8 @@ func (s routes) search(ctx context.Context, in *struct {
 	if _, err := netip.ParseAddr(scope); q.text == "" || strings.ContainsFunc(q.text, unicode.IsControl) || scoped && err == nil {
 		return nil, frame.Fail(client.CodeInvalid, "q", "give one address, an id, or the start of a name")
 	}
-	var found *state.State
-	err := s.Read(ctx, func(st *state.State) error {
+	var found *store.View
+	err := s.Read(ctx, func(st *store.View) error {
 		found = st
 		if owner, ok := st.OwnerOf(q.text); ok && !scoped { // an id says which tenant to look in
 			scope, scoped = owner.ID.String(), true
@@ -76,7 +77,7 @@ func (s routes) search(ctx context.Context, in *struct {
 	return &frame.Reply[client.Found]{Body: client.Found{Items: hits[:min(len(hits), maxHits)], More: len(hits) > maxHits}}, err
 }
 
-func (q *search) inFleet(st *state.State) {
+func (q *search) inFleet(st *store.View) {
 	if q.addr != 0 {
 		var owner id.Tenant
 		if v := st.Holder(q.addr); v != nil {
@@ -88,7 +89,7 @@ func (q *search) inFleet(st *state.State) {
 			q.inTenant(st, t)
 		}
 	} // a tenant's or a host's name may look like an address
-	tenantHit := func(t state.Tenant) client.Hit {
+	tenantHit := func(t model.Tenant) client.Hit {
 		return client.Hit{Kind: client.KindTenant, ID: t.ID.String(), Name: t.Name}
 	}
 	t, found := st.TenantNamed(q.text)
@@ -98,30 +99,30 @@ func (q *search) inFleet(st *state.State) {
 	gather(q, t, found, tenantHit, st.Tenants)
 
 	h, err := view.FindHost(st, client.HostID(q.text))
-	gather(q, h, err == nil, func(h state.Host) client.Hit {
+	gather(q, h, err == nil, func(h model.Host) client.Hit {
 		return client.Hit{Kind: client.KindHost, ID: h.ID.String(), Name: h.Name}
 	}, st.Hosts)
 }
 
-func (q *search) inTenant(st *state.State, t state.Tenant) {
+func (q *search) inTenant(st *store.View, t model.Tenant) {
 	v := st.VM(t.ID, view.VMRef(q.text))
 	if holder := st.Holder(q.addr); holder != nil && holder.Tenant == t.ID {
 		v = holder
 	} else if f := st.FindFloating(q.addr); f != nil && f.Tenant == t.ID {
 		q.exact = append(q.exact, client.Hit{Kind: client.KindFloating, ID: q.text, Name: q.text, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: q.text})
 	}
-	gather(q, v, v != nil, func(v *state.VM) client.Hit {
+	gather(q, v, v != nil, func(v *model.VM) client.Hit {
 		return client.Hit{Kind: client.KindVM, ID: v.ID.String(), Name: v.Name, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: v.Addr.String()}
-	}, func(cursor string, limit int) state.Page[*state.VM] { return st.VMs(t.ID, cursor, limit, nil) })
+	}, func(cursor string, limit int) model.Page[*model.VM] { return st.VMs(t.ID, cursor, limit, nil) })
 
 	g := st.Group(t.ID, view.GroupRef(q.text))
-	gather(q, g, g != nil, func(g *state.Group) client.Hit {
+	gather(q, g, g != nil, func(g *model.Group) client.Hit {
 		return client.Hit{Kind: client.KindGroup, ID: g.ID.String(), Name: g.Name, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name}
-	}, func(cursor string, limit int) state.Page[*state.Group] { return st.Groups(t.ID, cursor, limit) })
+	}, func(cursor string, limit int) model.Page[*model.Group] { return st.Groups(t.ID, cursor, limit) })
 }
 
 // gather adds an exact match, if one was found, and the items of a list whose names go on from the text.
-func gather[T any](q *search, exact T, found bool, hit func(T) client.Hit, list func(cursor string, limit int) state.Page[T]) {
+func gather[T any](q *search, exact T, found bool, hit func(T) client.Hit, list func(cursor string, limit int) model.Page[T]) {
 	if found && len(q.exact) <= maxHits {
 		q.exact = append(q.exact, hit(exact))
 	}

@@ -9,7 +9,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
@@ -17,9 +19,9 @@ import (
 func (s routes) certificateRoutes() {
 	frame.Route(s.Server, frame.Op("get-api-certificate", "GET /v1/api-certificate", frame.Operators, "Read the operator's own certificate for the API"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.APICertificate], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (client.APICertificate, error) {
+			return frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (client.APICertificate, error) {
 				if st.APICertificate() == nil {
-					return client.APICertificate{}, state.NoAPICertificate()
+					return client.APICertificate{}, model.NoAPICertificate()
 				}
 				return describeCertificate(st.APICertificate()), nil
 			})
@@ -27,7 +29,7 @@ func (s routes) certificateRoutes() {
 	frame.Route(s.Server, frame.Op("set-api-certificate", "PUT /v1/api-certificate", frame.Operators, "Have every controller show that certificate, with no restart"), s.setCertificate)
 	frame.Route(s.Server, frame.Op("remove-api-certificate", "DELETE /v1/api-certificate", frame.Operators, "Go back to the cluster's own authority"),
 		func(ctx context.Context, _ *struct{ frame.Keyed }) (*struct{}, error) {
-			_, err := s.Submit(ctx, &state.Command{SetAPICertificate: new(state.SetAPICertificate)})
+			_, err := s.Submit(ctx, &apply.Command{SetAPICertificate: new(apply.SetAPICertificate)})
 			return nil, err
 		})
 }
@@ -40,22 +42,22 @@ func (s routes) setCertificate(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, frame.Fail(client.CodeInvalid, "", "%v", err)
 	}
-	c := &state.APICertificate{
+	c := &model.APICertificate{
 		Chain: string(p.ChainPEM), Key: vm.Secret(p.KeyPEM), Names: pki.NamesIn(p.Leaf), Issuer: p.Leaf.Issuer.String(), SHA256: sha256.Sum256(p.Leaf.Raw),
 		NotBefore: p.NotBefore.Unix(), NotAfter: p.NotAfter.Unix(),
 	}
-	if _, err := s.Submit(ctx, &state.Command{SetAPICertificate: &state.SetAPICertificate{Certificate: c}}); err != nil {
+	if _, err := s.Submit(ctx, &apply.Command{SetAPICertificate: &apply.SetAPICertificate{Certificate: c}}); err != nil {
 		return nil, err
 	}
 	return &frame.Reply[client.APICertificate]{Body: describeCertificate(c)}, nil
 }
 
-func describeCertificate(c *state.APICertificate) client.APICertificate {
+func describeCertificate(c *model.APICertificate) client.APICertificate {
 	return client.APICertificate{Names: c.Names, Issuer: c.Issuer, SHA256: hex.EncodeToString(c.SHA256[:]), Expires: time.Unix(c.NotAfter, 0).UTC()}
 }
 
 // APICertificateProblems names a certificate in the last sixth of its life, and 30 days ahead at most. ACME clients renew with a third left.
-func APICertificateProblems(st *state.State, now time.Time) []string {
+func APICertificateProblems(st *store.View, now time.Time) []string {
 	c := st.APICertificate()
 	if c == nil {
 		return nil
@@ -71,6 +73,6 @@ func APICertificateProblems(st *state.State, now time.Time) []string {
 	return nil
 }
 
-func CertificateGauge(s *frame.Server, st *state.State, flag func(name, help string, on bool)) {
+func CertificateGauge(s *frame.Server, st *store.View, flag func(name, help string, on bool)) {
 	flag("api_certificate_ending", "Whether the operator's certificate for the API has expired, or soon will.", APICertificateProblems(st, s.Date()) != nil)
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // The operator may give a date in these years.
@@ -28,19 +30,19 @@ func (s routes) clockRoutes() {
 			if year := in.Body.Date.Year(); year < firstYear || year > lastYear {
 				return nil, frame.Fail(client.CodeInvalid, "date", "the year is %d: give the present time, such as 2026-03-01T14:00:00Z", year)
 			}
-			if _, err := s.Submit(ctx, &state.Command{StartClock: state.DateOf(in.Body.Date)}); err != nil {
+			if _, err := s.Submit(ctx, &apply.Command{StartClock: model.DateOf(in.Body.Date)}); err != nil {
 				return nil, err
 			}
 			return frame.Show(ctx, s.Server, s.describeClock)
 		})
 }
 
-func (s routes) describeClock(st *state.State, _ *frame.Caller) (client.Clock, error) {
+func (s routes) describeClock(st *store.View, _ *frame.Caller) (client.Clock, error) {
 	k := st.Clock()
 	out := client.Clock{Date: s.Date(), Stopped: k.Stopped != 0, Machines: []client.MachineClock{}}
 	for _, mark := range k.Walls {
 		var m client.MachineClock
-		if ahead := mark.Ahead - k.Calendar.Offset(); ahead.Abs() > state.DateTolerance {
+		if ahead := mark.Ahead - k.Calendar.Offset(); ahead.Abs() > model.DateTolerance {
 			m.AheadSeconds = int64(ahead.Round(time.Second) / time.Second)
 		}
 		if h, isHost := st.Host(mark.Machine.Host); isHost {
@@ -55,7 +57,7 @@ func (s routes) describeClock(st *state.State, _ *frame.Caller) (client.Clock, e
 	return out, nil
 }
 
-func ClockProblems(st *state.State) []string {
+func ClockProblems(st *store.View) []string {
 	k := st.Clock()
 	if k.Stopped == 0 {
 		return nil

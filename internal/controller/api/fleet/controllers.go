@@ -15,7 +15,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -26,7 +27,7 @@ const membershipTimeout = 10 * time.Second
 func (s routes) controllerRoutes() {
 	frame.Route(s.Server, frame.Op("list-controllers", "GET /v1/controllers", frame.Operators, "List the controllers"),
 		func(ctx context.Context, in *frame.Paged) (*frame.Reply[client.Page[client.Controller]], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Controller], error) {
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Controller], error) {
 				found, err := frame.PageOf(view.Controllers(st, s.Backend.Consensus().Status()), in, func(c client.Controller) string { return string(c.ID) })
 				return frame.Page(c, st, found, func(c client.Controller) client.Controller { return c }), cmp.Or(announced(st), err)
 			})
@@ -38,7 +39,7 @@ func (s routes) controllerRoutes() {
 
 // announced has clients come back in a moment if no controller of a new or restored cluster has yet
 // recorded its addresses, as a join token or a host with none would be of no use.
-func announced(st *state.State) error {
+func announced(st *store.View) error {
 	if len(st.Controllers()) == 0 {
 		return frame.Fail(client.CodeUnavailable, "", "the cluster is still starting: try again")
 	}
@@ -46,7 +47,7 @@ func announced(st *state.State) error {
 }
 
 // findController returns zero for a name that no controller has. It does not check an id.
-func findController(st *state.State, ref string) consensus.NodeID {
+func findController(st *store.View, ref string) consensus.NodeID {
 	for _, record := range st.Controllers() {
 		if fold.Text(record.Name) == fold.Text(ref) {
 			return consensus.NodeID(record.Node)
@@ -64,7 +65,7 @@ func (s routes) removeController(ctx context.Context, in *struct {
 	var target consensus.NodeID
 	var version id.Version
 	var gone bool
-	err := s.Read(ctx, func(st *state.State) error {
+	err := s.Read(ctx, func(st *store.View) error {
 		// A join that broke off may have left a record with no member, and a founder that never ran has no record.
 		target = findController(st, in.Controller)
 		_, known := s.Backend.Consensus().Status().Find(target)
@@ -78,11 +79,11 @@ func (s routes) removeController(ctx context.Context, in *struct {
 		return nil, err
 	}
 	if gone {
-		_, err := s.Submit(ctx, &state.Command{Settle: &state.Settle{Version: version}})
+		_, err := s.Submit(ctx, &apply.Command{Settle: &apply.Settle{Version: version}})
 		return nil, err
 	}
 	// Membership is not the state machine's, so the key is asked about before it changes.
-	if earlier, err := s.Submit(ctx, &state.Command{Settle: &state.Settle{}}); err != nil || earlier.Replayed {
+	if earlier, err := s.Submit(ctx, &apply.Command{Settle: &apply.Settle{}}); err != nil || earlier.Replayed {
 		return nil, err
 	}
 	if err := trail.CheckHistoryCopied(ctx, s.Server, target); err != nil {
@@ -106,7 +107,7 @@ func (s routes) removeController(ctx context.Context, in *struct {
 		return nil, err
 	}
 	// The leader may have forgotten the record first.
-	if _, err := s.Submit(ctx, &state.Command{RemoveController: &state.RemoveController{Node: uint64(target)}}); err != nil {
+	if _, err := s.Submit(ctx, &apply.Command{RemoveController: &apply.RemoveController{Node: uint64(target)}}); err != nil {
 		return nil, frame.Fail(client.CodeUnavailable, "", "the controller is no longer a member, but that could not be recorded (%v): repeat the request", err)
 	}
 	return nil, nil
@@ -131,7 +132,7 @@ func (s routes) changeMembers(ctx context.Context, change func(context.Context, 
 
 func (s routes) backup(ctx context.Context, _ *struct{}) (*huma.StreamResponse, error) {
 	// A revoked token, or a missing quorum, must be found while it can still be told.
-	if err := s.Read(ctx, func(*state.State) error { return nil }); err != nil {
+	if err := s.Read(ctx, func(*store.View) error { return nil }); err != nil {
 		return nil, err
 	}
 	if err := frame.CallerOf(ctx).Charge(frame.MostCharged / 2); err != nil { // it holds a snapshot for as long as it is read

@@ -12,7 +12,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -33,7 +35,7 @@ func (s routes) enrolHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, frame.Fail(client.CodeInvalid, "csr", "%.200s", err)
 	}
-	enrol := &state.EnrolHost{Name: fold.Text(in.Body.Name), Zone: in.Body.Zone, Rack: fold.Text(in.Body.Rack), Capacity: state.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
+	enrol := &apply.EnrolHost{Name: fold.Text(in.Body.Name), Zone: in.Body.Zone, Rack: fold.Text(in.Body.Rack), Capacity: model.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
 	var named bool
 	if enrol.Store, named = id.ParseStore(in.Body.Store); !named && in.Body.Store != "" {
 		return nil, frame.Fail(client.CodeInvalid, "store", "%.80q is not a store's id", in.Body.Store)
@@ -45,13 +47,13 @@ func (s routes) enrolHost(ctx context.Context, in *struct {
 	if err != nil || !addr.Is4() {
 		return nil, frame.Fail(client.CodeInvalid, "address", "%.80q is not an IPv4 address", in.Body.Address)
 	}
-	if err := s.Read(ctx, func(st *state.State) error { return cmp.Or(announced(st), outsidePools(st, "address", addr)) }); err != nil {
+	if err := s.Read(ctx, func(st *store.View) error { return cmp.Or(announced(st), outsidePools(st, "address", addr)) }); err != nil {
 		return nil, err
 	}
 	if !addr.IsUnspecified() {
 		enrol.Tunnel = policy.EndpointFrom(netip.AddrPortFrom(addr, node.TunnelPort))
 	}
-	result, err := s.Submit(ctx, &state.Command{EnrolHost: enrol})
+	result, err := s.Submit(ctx, &apply.Command{EnrolHost: enrol})
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +62,7 @@ func (s routes) enrolHost(ctx context.Context, in *struct {
 		unbarred = s.awaitBarred(ctx, result.Version, "join again")
 	}
 	// The token or the host may have been revoked during the wait, or since the answer that a retry is given.
-	err = s.Read(ctx, func(st *state.State) error {
+	err = s.Read(ctx, func(st *store.View) error {
 		if h, ok := st.Host(result.Host); !ok || h.Revoked || h.Key != enrol.Key {
 			return frame.Fail(client.CodeConflict, "", "host %s was revoked or removed while it joined", enrol.Name)
 		}
@@ -74,7 +76,7 @@ func (s routes) enrolHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	out := &frame.Reply[client.HostEnrolment]{Body: client.HostEnrolment{Host: client.HostID(result.Host.String()), Certificate: string(certificate)}}
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		out.Body.Controllers = st.HostsAddrs(0)
 		for _, seat := range st.Ledger().Panel().Seats {
 			out.Body.Witnesses = append(out.Body.Witnesses, seat.Addr.String())
@@ -83,7 +85,7 @@ func (s routes) enrolHost(ctx context.Context, in *struct {
 	return out, nil
 }
 
-func outsidePools(st *state.State, field string, addr netip.Addr) error {
+func outsidePools(st *store.View, field string, addr netip.Addr) error {
 	if pool, ok := st.PoolAt(policy.AddrFrom(addr)); ok {
 		return frame.Fail(client.CodeConflict, field, "%s lies in the pool %s, whose addresses are for tenants; give the machine another", addr, pool)
 	}
@@ -111,7 +113,7 @@ func parseBound(texts []string) (bound []policy.Addr, _ error) {
 func (s routes) awaitBarred(ctx context.Context, recorded id.Version, remedy string) error {
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
-	if s.Backend.Await(ctx, id.Fleet, func(st *state.State) bool { return st.EnforcedUpTo(id.Fleet) >= recorded }) != nil {
+	if s.Backend.Await(ctx, id.Fleet, func(st *store.View) bool { return st.EnforcedUpTo(id.Fleet) >= recorded }) != nil {
 		return frame.Fail(client.CodeUnavailable, "", "some host may still let its VMs reach this machine, and `palisade status` says which: mend that, then %s", remedy)
 	}
 	return nil
@@ -135,7 +137,7 @@ func (s routes) enrolController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	err = s.Read(ctx, func(st *state.State) error {
+	err = s.Read(ctx, func(st *store.View) error {
 		for _, c := range view.Controllers(st, s.Backend.Consensus().Status()) {
 			if c.ID != home.FormatID(joiner) && c.Addresses.Peers == at.Peers {
 				return frame.Fail(client.CodeConflict, "addresses", "the controller %s (%s) has that address: remove it first", c.Name, c.ID)
@@ -153,16 +155,16 @@ func (s routes) enrolController(ctx context.Context, in *struct {
 	}
 	// Repeating a record costs no use of the token, and the answer is the authority's key. So the record
 	// holds a hash that only this request's own retries can match.
-	record := &state.Controller{
+	record := &model.Controller{
 		Node: uint64(joiner), Name: fold.Text(in.Body.Name), APIAddr: at.API, HostsAddr: at.Hosts, PeerAddr: at.Peers, Bound: bound,
 		Zone: in.Body.Zone, Key: sha256.Sum256([]byte(cmp.Or(in.IdempotencyKey, rand.Text()))),
 	}
-	result, err := s.Submit(ctx, &state.Command{PutController: record})
+	result, err := s.Submit(ctx, &apply.Command{PutController: record})
 	if err != nil {
 		return nil, err
 	}
 	// The token may be revoked, or the controller removed, during either wait or since the answer that a retry is given.
-	stillWanted := func(st *state.State) error {
+	stillWanted := func(st *store.View) error {
 		if view.ControllerRecord(st, joiner) == nil {
 			return frame.Fail(client.CodeConflict, "", "controller %s was removed while it joined", record.Name)
 		}
@@ -185,6 +187,6 @@ func (s routes) enrolController(ctx context.Context, in *struct {
 		return nil, err
 	}
 	out := &frame.Reply[client.ControllerEnrolment]{Body: client.ControllerEnrolment{Cluster: uint64(s.Opts.Cluster), CAKey: string(s.Opts.Authority.KeyPEM())}}
-	s.Backend.Peek(func(st *state.State) { out.Body.Controllers = view.Controllers(st, s.Backend.Consensus().Status()) })
+	s.Backend.Peek(func(st *store.View) { out.Body.Controllers = view.Controllers(st, s.Backend.Consensus().Status()) })
 	return out, nil
 }

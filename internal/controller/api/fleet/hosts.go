@@ -11,7 +11,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -27,8 +29,8 @@ func (s routes) updateHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	patch := in.Body
-	result, err := s.Submit(ctx, &state.Command{UpdateHost: &state.UpdateHost{
-		Host: h, Capacity: state.Size{CPUs: patch.CPUs, MemoryMiB: patch.MemoryMiB},
+	result, err := s.Submit(ctx, &apply.Command{UpdateHost: &apply.UpdateHost{
+		Host: h, Capacity: model.Size{CPUs: patch.CPUs, MemoryMiB: patch.MemoryMiB},
 		DiskMiB: patch.DiskMiB, Overcommit: patch.Overcommit, AcceptStore: patch.AcceptStore, Zone: patch.Zone,
 	}})
 	if err != nil {
@@ -70,13 +72,13 @@ func (s routes) hostRoutes() {
 			frame.Paged
 			frame.Ordered
 		}) (*frame.Reply[client.Page[client.VM]], error) {
-			return frame.ShowVMs(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.VM], error) {
+			return frame.ShowVMs(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.VM], error) {
 				h, err := view.FindHost(st, in.Host)
 				return view.VMPage(c, st, in.Lists(st).HostVMs(h.ID, in.Last, in.Limit)), err
 			})
 		})
 
-	action := func(name, summary string, command func(context.Context, id.Host) (*state.Command, error)) {
+	action := func(name, summary string, command func(context.Context, id.Host) (*apply.Command, error)) {
 		frame.Route(s.Server, frame.Op(name+"-host", "POST "+one+"/"+name, frame.Operators, summary), func(ctx context.Context, in *hostWrite) (*frame.Reply[client.Host], error) {
 			h, err := edits.ResolveHost(ctx, s.Server, in.Host)
 			if err != nil {
@@ -93,11 +95,11 @@ func (s routes) hostRoutes() {
 			return s.hostAfterWrite(ctx, h, result.Version)
 		})
 	}
-	action("cordon", "Keep new VMs off a host", func(_ context.Context, h id.Host) (*state.Command, error) {
-		return &state.Command{CordonHost: &state.CordonHost{Host: h, Cordoned: true}}, nil
+	action("cordon", "Keep new VMs off a host", func(_ context.Context, h id.Host) (*apply.Command, error) {
+		return &apply.Command{CordonHost: &apply.CordonHost{Host: h, Cordoned: true}}, nil
 	})
-	action("uncordon", "Let a host take new VMs again", func(_ context.Context, h id.Host) (*state.Command, error) {
-		return &state.Command{CordonHost: &state.CordonHost{Host: h}}, nil
+	action("uncordon", "Let a host take new VMs again", func(_ context.Context, h id.Host) (*apply.Command, error) {
+		return &apply.Command{CordonHost: &apply.CordonHost{Host: h}}, nil
 	})
 	frame.Route(s.Server, frame.Op("revoke-host", "POST "+one+"/revoke", frame.Operators, "Stop accepting a host's certificate, and wait until it passes no traffic"), s.revokeHost)
 	action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", s.declareOff)
@@ -107,16 +109,16 @@ func (s routes) hostRoutes() {
 		func(ctx context.Context, in *hostWrite) (*struct{}, error) {
 			h, err := edits.ResolveHost(ctx, s.Server, in.Host)
 			if err == nil {
-				_, err = s.Submit(ctx, &state.Command{RemoveHost: &state.HostCommand{Host: h}})
+				_, err = s.Submit(ctx, &apply.Command{RemoveHost: &apply.HostCommand{Host: h}})
 			}
 			return nil, err
 		})
 }
 
 func (s routes) hostAfterWrite(ctx context.Context, h id.Host, version id.Version) (*frame.Reply[client.Host], error) {
-	var record state.Host
+	var record model.Host
 	var exists bool
-	s.Backend.Peek(func(st *state.State) { record, exists = st.Host(h) })
+	s.Backend.Peek(func(st *store.View) { record, exists = st.Host(h) })
 	if !exists {
 		return nil, frame.CallerOf(ctx).AlreadyApplied(version)
 	}
@@ -124,8 +126,8 @@ func (s routes) hostAfterWrite(ctx context.Context, h id.Host, version id.Versio
 }
 
 // declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.
-func (s routes) declareOff(ctx context.Context, h id.Host) (*state.Command, error) {
-	if err := s.Read(ctx, func(*state.State) error { return nil }); err != nil { // the host may have joined since this replica's version
+func (s routes) declareOff(ctx context.Context, h id.Host) (*apply.Command, error) {
+	if err := s.Read(ctx, func(*store.View) error { return nil }); err != nil { // the host may have joined since this replica's version
 		return nil, err
 	}
 	frame.CallerOf(ctx).EndTurn()
@@ -140,7 +142,7 @@ func (s routes) declareOff(ctx context.Context, h id.Host) (*state.Command, erro
 	if !s.hearsEveryHost(ctx) {
 		return nil, frame.Fail(client.CodeUnavailable, "", "this controller cannot reach another, which may be hearing the host: ask the leader, which `palisade status` names")
 	}
-	return &state.Command{DeclareHostOff: &state.HostCommand{Host: h}}, nil
+	return &apply.Command{DeclareHostOff: &apply.HostCommand{Host: h}}, nil
 }
 
 // hearsEveryHost holds for the leader, since no replica serves hosts without it. Others learn of a host from the replica that serves it,
@@ -166,8 +168,8 @@ func (s routes) drainHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	how := cmp.Or(in.Body, new(client.DrainRequest))
-	drain := &state.DrainHost{Host: h, LoseDisks: how.DiscardDisks, Force: how.Force, Live: !how.Cold && !how.Force, Maintenance: how.Maintenance}
-	return s.Commit(ctx, in.Waiting, &state.Command{DrainHost: drain}, func(r *state.Result) (frame.Goal, []client.EditResult) {
+	drain := &apply.DrainHost{Host: h, LoseDisks: how.DiscardDisks, Force: how.Force, Live: !how.Cold && !how.Force, Maintenance: how.Maintenance}
+	return s.Commit(ctx, in.Waiting, &apply.Command{DrainHost: drain}, func(r *model.Result) (frame.Goal, []client.EditResult) {
 		moved := make([]client.EditResult, len(r.VMs))
 		for i, v := range r.VMs {
 			moved[i].VM = client.VMID(v.String())
@@ -177,8 +179,8 @@ func (s routes) drainHost(ctx context.Context, in *struct {
 }
 
 func (s routes) listHosts(ctx context.Context, in *frame.Paged) (*frame.Reply[client.Page[client.Host]], error) {
-	found, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[state.Host], error) {
-		return frame.Page(c, st, st.Hosts(in.Last, in.Limit), func(h state.Host) state.Host { return h }), nil
+	found, err := frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[model.Host], error) {
+		return frame.Page(c, st, st.Hosts(in.Last, in.Limit), func(h model.Host) model.Host { return h }), nil
 	})
 	if err != nil {
 		return nil, err
@@ -196,7 +198,7 @@ func (s routes) listHosts(ctx context.Context, in *frame.Paged) (*frame.Reply[cl
 }
 
 func (s routes) getHost(ctx context.Context, ref client.HostID) (*frame.Reply[client.Host], error) {
-	found, err := frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (state.Host, error) { return view.FindHost(st, ref) })
+	found, err := frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (model.Host, error) { return view.FindHost(st, ref) })
 	if err != nil {
 		return nil, err
 	}
@@ -230,7 +232,7 @@ func statusOfHost(fleet rollout.Overview, h id.Host) rollout.HostStatus {
 	return fleet.Hosts[i]
 }
 
-func (s routes) describeHost(h state.Host, fleet rollout.Overview) client.Host {
+func (s routes) describeHost(h model.Host, fleet rollout.Overview) client.Host {
 	status := statusOfHost(fleet, h.ID)
 	out := client.Host{
 		ID: client.HostID(h.ID.String()), Name: h.Name, Zone: h.Zone, Rack: h.Rack,
@@ -240,7 +242,7 @@ func (s routes) describeHost(h state.Host, fleet rollout.Overview) client.Host {
 		Lease: Leases[status.State], Acked: client.Version(status.Acked), Release: h.Release,
 		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited, Faults: h.Faults,
 	}
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		out.Slow = view.Slowness(st, h)
 		if joined := st.Ledger().Host(h.ID); joined != nil && joined.NAT != 0 {
 			out.NATAddress = joined.NAT.String()

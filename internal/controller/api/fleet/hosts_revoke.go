@@ -6,7 +6,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -24,13 +25,13 @@ func (s routes) revokeHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Submit(ctx, &state.Command{RevokeHost: &state.HostCommand{Host: h}})
+	result, err := s.Submit(ctx, &apply.Command{RevokeHost: &apply.HostCommand{Host: h}})
 	if err != nil {
 		return nil, err
 	}
 	waiting, cancel := context.WithTimeout(ctx, hold)
 	defer cancel()
-	if waits && s.Backend.Await(waiting, id.Fleet, func(st *state.State) bool { return st.Ledger().LeasesEnded(h, result.Version) }) != nil {
+	if waits && s.Backend.Await(waiting, id.Fleet, func(st *store.View) bool { return st.Ledger().LeasesEnded(h, result.Version) }) != nil {
 		return nil, frame.Fail(client.CodeWaitTimeout, "", "the wait timed out; the host is revoked as of version %d, but its VMs may still pass traffic: "+
 			"`palisade status` says what holds that up, and revoking it again waits again", result.Version)
 	}
@@ -43,5 +44,5 @@ func (s routes) revokeHost(ctx context.Context, in *struct {
 func (s routes) awaitResignation(ctx context.Context, h id.Host) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Renew) // a witness asks four times in that, and a client waits little more than twice as long
 	defer cancel()
-	_ = s.Backend.Await(ctx, id.Fleet, func(st *state.State) bool { return !st.Ledger().Sits(h) })
+	_ = s.Backend.Await(ctx, id.Fleet, func(st *store.View) bool { return !st.Ledger().Sits(h) })
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -19,41 +21,41 @@ import (
 func (s routes) networkRoutes() {
 	frame.Route(s.Server, frame.Op("get-network", "GET /v1/network", frame.Operators, "List the open and closed networks, and show the network's settings"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.Network], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (client.Network, error) { return describeNetwork(st), nil })
+			return frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (client.Network, error) { return describeNetwork(st), nil })
 		})
 	type networkInput struct {
 		frame.Keyed
 		frame.Waiting
 		Body client.NetworkSpec
 	}
-	decide := func(d state.DecideNetwork) func(context.Context, *networkInput) (*frame.Reply[client.Change], error) {
+	decide := func(d apply.DecideNetwork) func(context.Context, *networkInput) (*frame.Reply[client.Change], error) {
 		return func(ctx context.Context, in *networkInput) (*frame.Reply[client.Change], error) {
-			return s.commitPrefix(ctx, in.Waiting, in.Body.CIDR, func(p policy.Prefix) *state.Command {
-				return &state.Command{DecideNetwork: &state.DecideNetwork{Prefix: p, Open: d.Open, Forget: d.Forget}}
+			return s.commitPrefix(ctx, in.Waiting, in.Body.CIDR, func(p policy.Prefix) *apply.Command {
+				return &apply.Command{DecideNetwork: &apply.DecideNetwork{Prefix: p, Open: d.Open, Forget: d.Forget}}
 			})
 		}
 	}
 	frame.Route(s.Server, frame.Op("open-network", "POST /v1/network/open", frame.Operators, "Let tenants' rules reach a network, and wait until every host does"),
-		decide(state.DecideNetwork{Open: true}))
+		decide(apply.DecideNetwork{Open: true}))
 	frame.Route(s.Server, frame.Op("close-network", "POST /v1/network/close", frame.Operators, "Keep every VM from a network, and wait until every host does"),
-		decide(state.DecideNetwork{}))
+		decide(apply.DecideNetwork{}))
 	frame.Route(s.Server, frame.Op("forget-network", "POST /v1/network/forget", frame.Operators, "Take a network off the list, so that the one around it decides, and wait until every host knows"),
-		decide(state.DecideNetwork{Forget: true}))
+		decide(apply.DecideNetwork{Forget: true}))
 	frame.Route(s.Server, frame.Op("set-network", "PATCH /v1/network", frame.Operators, "Change the network's settings"),
 		func(ctx context.Context, in *struct {
 			frame.Keyed
 			frame.Waiting
 			Body client.NetworkSettings
 		}) (*frame.Reply[client.Change], error) {
-			set := &state.SetNetwork{MTU: in.Body.MTU, DNSZones: in.Body.DNSZones}
+			set := &apply.SetNetwork{MTU: in.Body.MTU, DNSZones: in.Body.DNSZones}
 			if seconds := in.Body.FloatingRestSeconds; seconds != nil {
 				set.FloatingRest = new(time.Duration(*seconds) * time.Second)
 			}
-			return s.Commit(ctx, in.Waiting, &state.Command{SetNetwork: set}, edits.AwaitFleet)
+			return s.Commit(ctx, in.Waiting, &apply.Command{SetNetwork: set}, edits.AwaitFleet)
 		})
 }
 
-func describeNetwork(st *state.State) client.Network {
+func describeNetwork(st *store.View) client.Network {
 	network, at := st.Ledger().Network()
 	out := client.Network{
 		Resolvers: []string{}, MTU: network.GuestMTU() + policy.TunnelOverhead, GuestMTU: network.GuestMTU(), FloatingRestSeconds: int(st.FloatingRest().Seconds()),
@@ -66,11 +68,11 @@ func describeNetwork(st *state.State) client.Network {
 	decided := st.OutsideNetworks()
 	all := slices.Clone(decided)
 	for _, p := range policy.PrivateBlocks {
-		if !slices.ContainsFunc(decided, func(n state.OutsideNetwork) bool { return n.Prefix == p }) {
-			all = append(all, state.OutsideNetwork{Prefix: p})
+		if !slices.ContainsFunc(decided, func(n model.OutsideNetwork) bool { return n.Prefix == p }) {
+			all = append(all, model.OutsideNetwork{Prefix: p})
 		}
 	}
-	slices.SortFunc(all, func(a, b state.OutsideNetwork) int { return a.Prefix.IP().Compare(b.Prefix.IP()) })
+	slices.SortFunc(all, func(a, b model.OutsideNetwork) int { return a.Prefix.IP().Compare(b.Prefix.IP()) })
 	for _, n := range all {
 		out.Networks = append(out.Networks, client.OutsideNetwork{CIDR: n.Prefix.String(), Open: n.Open, Default: n.Since == 0, Suspended: n.Suspended})
 	}
@@ -81,7 +83,7 @@ func describeNetwork(st *state.State) client.Network {
 }
 
 // NetworkProblems names the hosts that VMs could reach, those that cannot join from where they are, and those whose filters report a fault.
-func NetworkProblems(st *state.State) (problems []string) {
+func NetworkProblems(st *store.View) (problems []string) {
 	if exposed := st.ExposedHosts(); len(exposed) > 0 {
 		problems = append(problems, "hosts with addresses that VMs can reach (close the networks that hold them, with `palisade network close CIDR`): "+view.FirstFew(exposed))
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -19,7 +20,7 @@ const laggingFrom = 250 * time.Millisecond
 func (s routes) rackRoutes() {
 	frame.Route(s.Server, frame.Op("get-racks", "GET /v1/racks", frame.Operators, "Name every host, by its rack and its condition"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.Racks], error) {
-			found, err := frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (*state.State, error) { return st, nil })
+			found, err := frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (*store.View, error) { return st, nil })
 			if err != nil {
 				return nil, err
 			}
@@ -35,7 +36,7 @@ func (s routes) rackRoutes() {
 		})
 }
 
-func describeRacks(st *state.State, fleet rollout.Overview) []client.Rack {
+func describeRacks(st *store.View, fleet rollout.Overview) []client.Rack {
 	racks, places := []client.Rack{}, map[[2]string]int{}
 	for cursor, more := "", true; more; more = cursor != "" {
 		hosts := st.Hosts(cursor, client.MaxPage)
@@ -59,7 +60,7 @@ func addToRack(rack *client.Rack, host string, condition client.HostCondition) {
 	rack.Sets[i].Hosts = append(rack.Sets[i].Hosts, host)
 }
 
-func conditionOf(st *state.State, h state.Host, status rollout.HostStatus) client.HostCondition {
+func conditionOf(st *store.View, h model.Host, status rollout.HostStatus) client.HostCondition {
 	return client.HostCondition{
 		Lease: Leases[status.State], Lagging: status.Lag >= laggingFrom, Slow: view.Slowness(st, h) != nil,
 		Witness: status.Witness, Cordoned: h.Cordoned, Revoked: h.Revoked, Cloned: status.Cloned, Awaited: status.Awaited,

@@ -13,7 +13,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -23,8 +25,8 @@ const zonesToOutlastOne = 3
 func (s routes) zoneRoutes() {
 	frame.Route(s.Server, frame.Op("list-zones", "GET /v1/zones", frame.Members, "List the zones that a VM can ask for"),
 		func(ctx context.Context, in *frame.Paged) (*frame.Reply[client.Page[client.Zone]], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Zone], error) {
-				return frame.Page(c, st, st.Zones(in.Last, in.Limit), func(z state.Zone) client.Zone { return client.Zone(z) }), nil
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Zone], error) {
+				return frame.Page(c, st, st.Zones(in.Last, in.Limit), func(z model.Zone) client.Zone { return client.Zone(z) }), nil
 			})
 		})
 	frame.Route(s.Server, frame.Op("list-spread-groups", "GET "+frame.TenantPath+"/spread-groups", frame.Members, "List spread groups"),
@@ -32,8 +34,8 @@ func (s routes) zoneRoutes() {
 			frame.InTenant
 			frame.Paged
 		}) (*frame.Reply[client.Page[client.SpreadGroup]], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.SpreadGroup], error) {
-				return frame.Page(c, st, st.SpreadGroups(c.Tenant, in.Last, in.Limit), func(g *state.SpreadGroup) client.SpreadGroup {
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.SpreadGroup], error) {
+				return frame.Page(c, st, st.SpreadGroups(c.Tenant, in.Last, in.Limit), func(g *model.SpreadGroup) client.SpreadGroup {
 					return client.SpreadGroup{Name: g.Group, Over: client.SpreadOver(g.Over()), VMs: g.VMs}
 				}), nil
 			})
@@ -46,7 +48,7 @@ func (s routes) updateController(ctx context.Context, in *struct {
 	Body       client.ControllerPatch
 }) (*frame.Reply[client.Controller], error) {
 	var target consensus.NodeID
-	err := s.Read(ctx, func(st *state.State) error {
+	err := s.Read(ctx, func(st *store.View) error {
 		target = findController(st, in.Controller)
 		if target == 0 {
 			return frame.Missing("controller", in.Controller)
@@ -56,12 +58,12 @@ func (s routes) updateController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Submit(ctx, &state.Command{UpdateController: &state.UpdateController{Node: uint64(target), Zone: in.Body.Zone}})
+	result, err := s.Submit(ctx, &apply.Command{UpdateController: &apply.UpdateController{Node: uint64(target), Zone: in.Body.Zone}})
 	if err != nil {
 		return nil, err
 	}
 	var all []client.Controller
-	s.Backend.Peek(func(st *state.State) { all = view.Controllers(st, s.Backend.Consensus().Status()) })
+	s.Backend.Peek(func(st *store.View) { all = view.Controllers(st, s.Backend.Consensus().Status()) })
 	i := slices.IndexFunc(all, func(c client.Controller) bool { return c.ID == home.FormatID(target) })
 	if i < 0 {
 		return nil, frame.CallerOf(ctx).AlreadyApplied(result.Version)
@@ -70,7 +72,7 @@ func (s routes) updateController(ctx context.Context, in *struct {
 }
 
 // DescribeZones returns the zones by name, or nil if no machine has one.
-func DescribeZones(st *state.State, fleet rollout.Overview, controllers []client.Controller) (list []client.ZoneStatus) {
+func DescribeZones(st *store.View, fleet rollout.Overview, controllers []client.Controller) (list []client.ZoneStatus) {
 	zones := map[string]*client.ZoneStatus{}
 	zone := func(name string) *client.ZoneStatus {
 		if zones[name] == nil {

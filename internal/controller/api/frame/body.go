@@ -8,12 +8,12 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/maximum"
 )
 
 const (
-	// maxBody holds a change of state.MaxEdits edits several times over.
+	// maxBody holds a change of model.MaxEdits edits several times over.
 	maxBody = 4 << 20
 	// MaxPolicyBody holds what export makes of the largest policy within the default quota, however it is escaped.
 	MaxPolicyBody = 64 << 20
@@ -25,7 +25,7 @@ const (
 	usualGrowth = 24
 	// Decoding makes a struct of each object, and a string or a reference of each other value. These
 	// are the most that a change within the state's limits can have, and about what each costs.
-	maxObjects, ObjectCost = 4*state.MaxEdits + state.MaxRulesPerChange, 400
+	maxObjects, ObjectCost = 4*model.MaxEdits + model.MaxRulesPerChange, 400
 	maxTokens, tokenCost   = 20 * maxObjects, 32
 )
 
@@ -84,14 +84,14 @@ func survey(body []byte) (cost int, _ error) {
 			objects++
 		}
 		switch kind, length := d.StackIndex(d.StackDepth()); {
-		case kind == '[' && (length == state.MaxEdits+1 || length == state.MaxBlocksListed+1 || length == maximum.ListEntries+1):
+		case kind == '[' && (length == model.MaxEdits+1 || length == model.MaxBlocksListed+1 || length == maximum.ListEntries+1):
 			if err := checkLength(d.StackPointer().Parent(), length); err != nil {
 				return 0, err
 			}
-		case kind == '{' && length > 2*state.MaxEdits:
-			return 0, Fail(client.CodeInvalid, fieldAt(d.StackPointer().Parent()), "an object can have at most %d fields", state.MaxEdits)
+		case kind == '{' && length > 2*model.MaxEdits:
+			return 0, Fail(client.CodeInvalid, fieldAt(d.StackPointer().Parent()), "an object can have at most %d fields", model.MaxEdits)
 		case objects > maxObjects || tokens > maxTokens:
-			return 0, Fail(client.CodeInvalid, "", "one change can have at most %d edits and %d rules: split it into several", state.MaxEdits, state.MaxRulesPerChange)
+			return 0, Fail(client.CodeInvalid, "", "one change can have at most %d edits and %d rules: split it into several", model.MaxEdits, model.MaxRulesPerChange)
 		}
 	}
 }
@@ -99,12 +99,12 @@ func survey(body []byte) (cost int, _ error) {
 // checkLength refuses an array that has grown past the limit of its kind.
 func checkLength(array jsontext.Pointer, length int64) error {
 	switch name := array.LastToken(); {
-	case name == "blocks" && length > state.MaxBlocksListed:
-		return Fail(client.CodeQuota, fieldAt(array), "the list has %d blocks or more, and a tenant can have %d", length, state.MaxBlocks)
+	case name == "blocks" && length > model.MaxBlocksListed:
+		return Fail(client.CodeQuota, fieldAt(array), "the list has %d blocks or more, and a tenant can have %d", length, model.MaxBlocks)
 	case name == "entries" && length > maximum.ListEntries:
 		return Fail(client.CodeQuota, fieldAt(array), "the list has %d entries or more, and all of a tenant's lists together can have %d", length, maximum.ListEntries)
 	case name != "blocks" && name != "entries":
-		return Fail(client.CodeInvalid, fieldAt(array), "the list has %d items or more, and the limit is %d: split the request into several", length, state.MaxEdits)
+		return Fail(client.CodeInvalid, fieldAt(array), "the list has %d items or more, and the limit is %d: split the request into several", length, model.MaxEdits)
 	}
 	return nil
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -36,7 +37,7 @@ type Caller struct {
 	version id.Version // that dates the answer
 	wrote   id.Version // of its last command
 	Hash    [32]byte
-	Token   *state.Token // nil on a public route
+	Token   *model.Token // nil on a public route
 	Tenant  id.Tenant    // the one in the path; id.Fleet if there is none
 
 	// Fresh says that this replica has caught up since the request came, so that Peek is as good as a read.
@@ -62,11 +63,11 @@ type CallerKey struct{}
 // CallerOf returns the caller of the request that a handler's ctx belongs to.
 func CallerOf(ctx context.Context) *Caller { return ctx.Value(CallerKey{}).(*Caller) }
 
-func (c *Caller) IsOperator() bool { return c.Token.Role == state.RoleOperator }
+func (c *Caller) IsOperator() bool { return c.Token.Role == model.RoleOperator }
 
 // account is whose share of the controller the request uses.
 func (c *Caller) account() id.Tenant {
-	if c.Token != nil && c.Token.Role == state.RoleTenant {
+	if c.Token != nil && c.Token.Role == model.RoleTenant {
 		return c.Token.Tenant
 	}
 	return c.Tenant
@@ -83,9 +84,9 @@ func (c *Caller) admit(who access, hasTenant bool) error {
 	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return Fail(client.CodeUnauthorized, "", `the request has no token: send the header "Authorization: Bearer TOKEN"`)
 	}
-	c.Hash = state.HashToken(secret)
+	c.Hash = model.HashToken(secret)
 	var err *client.Error
-	identify := func(st *state.State) { err = c.identify(st, who, hasTenant) }
+	identify := func(st *store.View) { err = c.identify(st, who, hasTenant) }
 	c.Server.Backend.Peek(identify)
 	// The token or the tenant may be too new for this replica, and a name may have passed to another tenant.
 	// Its version may also be too old to give as a date.
@@ -103,7 +104,7 @@ func (c *Caller) admit(who access, hasTenant bool) error {
 	return c.reserve()
 }
 
-func (c *Caller) identify(st *state.State, who access, hasTenant bool) *client.Error {
+func (c *Caller) identify(st *store.View, who access, hasTenant bool) *client.Error {
 	c.Epoch = st.Ledger().Epoch()
 	if c.Epoch == 0 {
 		return Starting()
@@ -128,7 +129,7 @@ func (c *Caller) identify(st *state.State, who access, hasTenant bool) *client.E
 }
 
 // authenticate checks the caller's token again, in a newer state.
-func (c *Caller) authenticate(st *state.State) error {
+func (c *Caller) authenticate(st *store.View) error {
 	if c.IsLocal() {
 		return nil
 	}
@@ -150,25 +151,25 @@ func (c *Caller) namesAnyTenant() bool {
 }
 
 // Now is the cluster's time.
-func (s *Server) Now() state.Time { return s.Backend.Present().Time }
+func (s *Server) Now() model.Time { return s.Backend.Present().Time }
 
 // Date is the time of day.
 func (s *Server) Date() time.Time { return s.Backend.Present().Date().Time() }
 
-func (s *Server) DateOf(t state.Time) time.Time { return s.Calendar().Date(t).Time() }
+func (s *Server) DateOf(t model.Time) time.Time { return s.Calendar().Date(t).Time() }
 
 // Calendar is for times that come with no state, as those of the history do.
-func (s *Server) Calendar() state.Calendar { return s.Backend.Present().Calendar }
+func (s *Server) Calendar() model.Calendar { return s.Backend.Present().Calendar }
 
-func (a access) admits(role state.Role) bool {
+func (a access) admits(role model.Role) bool {
 	switch role {
-	case state.RoleOperator:
+	case model.RoleOperator:
 		return true
-	case state.RoleTenant:
+	case model.RoleTenant:
 		return a == Members || a == SigningIn
-	case state.RoleJoinHost:
+	case model.RoleJoinHost:
 		return a == JoiningHosts
-	case state.RoleJoinController:
+	case model.RoleJoinController:
 		return a == JoiningController
 	}
 	return false
@@ -176,14 +177,14 @@ func (a access) admits(role state.Role) bool {
 
 // FindTenant resolves a tenant that the caller may see. An operator's id is not
 // looked up, so that the deletion of a tenant can be retried and waited for.
-func (c *Caller) FindTenant(st *state.State, ref string) (id.Tenant, bool) {
+func (c *Caller) FindTenant(st *store.View, ref string) (id.Tenant, bool) {
 	ref = fold.Text(ref)
 	if ref == string(client.Self) {
 		return c.Token.Tenant, !c.IsOperator()
 	}
 	tenant, found := id.ParseTenant(ref)
 	if !found {
-		var named state.Tenant
+		var named model.Tenant
 		named, found = st.TenantNamed(ref)
 		tenant = named.ID
 	}
@@ -201,9 +202,9 @@ func NoTenant(ref string) *client.Error {
 	return Missing("tenant", ref)
 }
 
-var Roles = map[state.Role]client.Role{
-	state.RoleOperator:       client.RoleOperator,
-	state.RoleTenant:         client.RoleTenant,
-	state.RoleJoinHost:       client.RoleHostJoin,
-	state.RoleJoinController: client.RoleControllerJoin,
+var Roles = map[model.Role]client.Role{
+	model.RoleOperator:       client.RoleOperator,
+	model.RoleTenant:         client.RoleTenant,
+	model.RoleJoinHost:       client.RoleHostJoin,
+	model.RoleJoinController: client.RoleControllerJoin,
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 var statuses = map[client.Code]int{
@@ -45,29 +45,29 @@ var statuses = map[client.Code]int{
 	client.CodeWaitTimeout:     http.StatusGatewayTimeout,
 }
 
-var stateCodes = map[state.Code]client.Code{
-	state.CodeInvalid:         client.CodeInvalid,
-	state.CodeUnauthenticated: client.CodeUnauthorized,
-	state.CodeForbidden:       client.CodeForbidden,
-	state.CodeSuspended:       client.CodeSuspended,
-	state.CodeNotFound:        client.CodeNotFound,
-	state.CodeNameTaken:       client.CodeNameTaken,
-	state.CodeInUse:           client.CodeInUse,
-	state.CodeConflict:        client.CodeConflict,
-	state.CodeVersionMismatch: client.CodeStale,
-	state.CodeQuota:           client.CodeQuota,
-	state.CodeKeyReused:       client.CodeKeyReused,
-	state.CodeWouldLoseDisks:  client.CodeWouldLoseDisks,
-	state.CodeNoCapacity:      client.CodeNoCapacity,
-	state.CodePoolDry:         client.CodeNoAddress,
-	state.CodeWindowFull:      client.CodeWindowFull,
-	state.CodeNotReady:        client.CodeUnavailable,
-	state.CodeDuplicate:       client.CodeUnavailable,
-	state.CodeStale:           client.CodeUnavailable,
+var stateCodes = map[model.Code]client.Code{
+	model.CodeInvalid:         client.CodeInvalid,
+	model.CodeUnauthenticated: client.CodeUnauthorized,
+	model.CodeForbidden:       client.CodeForbidden,
+	model.CodeSuspended:       client.CodeSuspended,
+	model.CodeNotFound:        client.CodeNotFound,
+	model.CodeNameTaken:       client.CodeNameTaken,
+	model.CodeInUse:           client.CodeInUse,
+	model.CodeConflict:        client.CodeConflict,
+	model.CodeVersionMismatch: client.CodeStale,
+	model.CodeQuota:           client.CodeQuota,
+	model.CodeKeyReused:       client.CodeKeyReused,
+	model.CodeWouldLoseDisks:  client.CodeWouldLoseDisks,
+	model.CodeNoCapacity:      client.CodeNoCapacity,
+	model.CodePoolDry:         client.CodeNoAddress,
+	model.CodeWindowFull:      client.CodeWindowFull,
+	model.CodeNotReady:        client.CodeUnavailable,
+	model.CodeDuplicate:       client.CodeUnavailable,
+	model.CodeStale:           client.CodeUnavailable,
 }
 
 func Fail(code client.Code, field, format string, args ...any) *client.Error {
-	return &client.Error{Status: statuses[code], Code: code, Field: clip(field, state.MaxTextLength), Message: clip(fmt.Sprintf(format, args...), state.MaxMessage)}
+	return &client.Error{Status: statuses[code], Code: code, Field: clip(field, model.MaxTextLength), Message: clip(fmt.Sprintf(format, args...), model.MaxMessage)}
 }
 
 // clip bounds text that may quote the request, since a refusal can be logged as its key's answer.
@@ -92,7 +92,7 @@ func Starting() *client.Error {
 }
 
 // FromState words the state machine's refusal for the API.
-func FromState(e *state.Error) *client.Error {
+func FromState(e *model.Error) *client.Error {
 	code, known := stateCodes[e.Code]
 	if !known {
 		code = client.Code(e.Code) // it has the same name here, or was settled from here
@@ -113,7 +113,7 @@ func Under(outer string, e *client.Error) *client.Error {
 func (c *Caller) refused(err error) *client.Error {
 	level := slog.LevelInfo
 	e, ok := errors.AsType[*client.Error](err)
-	if refusal, isState := errors.AsType[*state.Error](err); isState {
+	if refusal, isState := errors.AsType[*model.Error](err); isState {
 		e = FromState(refusal)
 	} else if !ok {
 		e = Fail(client.CodeInternal, "", "the controller met an error of its own: give the operator the request id")

@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // makeRefusalFinal comes before a 401 is sent, and returns what to send. If the token has only run out of time, it logs that
@@ -14,8 +16,8 @@ func (c *Caller) makeRefusalFinal(err error) error {
 	if client.CodeOf(err) != client.CodeUnauthorized {
 		return err
 	}
-	var token *state.Token
-	s.Backend.Peek(func(st *state.State) { token = st.TokenWithHash(c.Hash) })
+	var token *model.Token
+	s.Backend.Peek(func(st *store.View) { token = st.TokenWithHash(c.Hash) })
 	switch {
 	case token == nil:
 		return err
@@ -31,23 +33,23 @@ func (c *Caller) makeRefusalFinal(err error) error {
 	shared, failed, _ := s.expiries.Do(token.ID.String(), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), QuorumTimeout)
 		defer cancel()
-		return s.Backend.Submit(ctx, &state.Command{ConfirmExpiry: token.ID})
+		return s.Backend.Submit(ctx, &apply.Command{ConfirmExpiry: token.ID})
 	})
 	if failed != nil {
 		return NoQuorum()
 	}
-	if shared.(state.Result).Err != nil {
+	if shared.(model.Result).Err != nil {
 		return Fail(client.CodeUnavailable, "", "the token is just expiring: try again")
 	}
 	return err
 }
 
 // TokenOf finds the token that the caller's secret leads to, if it works. While the time is not known, nothing that expires does.
-func (c *Caller) TokenOf(st *state.State, orLink bool) (*state.Token, *client.Error) {
+func (c *Caller) TokenOf(st *store.View, orLink bool) (*model.Token, *client.Error) {
 	now := c.Server.Backend.Present()
 	if now.Guessed {
 		if t := st.TokenWithHash(c.Hash); t != nil && (t.Expires != 0 || t.Hash != c.Hash) {
-			return nil, Fail(client.CodeUnavailable, "", "%s", state.NoTime)
+			return nil, Fail(client.CodeUnavailable, "", "%s", model.NoTime)
 		}
 	}
 	token := st.Authenticate(c.Hash, now.Time)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -90,7 +90,7 @@ func (a *answer) line(change *client.Change) bool {
 
 // vigil ends all followers' waits if this controller loses touch with the cluster, since it would never see their changes enforced.
 type vigil struct {
-	read func(context.Context, func(*state.State)) error
+	read func(context.Context, func(*store.View)) error
 
 	mu        sync.Mutex
 	followers int
@@ -128,7 +128,7 @@ func (v *vigil) keep(watch context.Context, end func()) {
 	defer end()
 	for kept := true; kept; {
 		time.Sleep(timing.Turn)
-		inTouch := v.size() == 0 || v.read(watch, func(*state.State) {}) == nil
+		inTouch := v.size() == 0 || v.read(watch, func(*store.View) {}) == nil
 		v.mu.Lock()
 		if kept = inTouch && v.followers > 0; !kept {
 			v.watch = nil

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -18,7 +18,7 @@ const (
 	callCost = 256 << 10
 )
 
-func (c *Caller) MustHandle(v *state.VM) error {
+func (c *Caller) MustHandle(v *model.VM) error {
 	if !c.Token.Handles(v) {
 		return Fail(client.CodeForbidden, "vm", "this token is limited to some groups, and VM %s is not in those alone", v.Name)
 	}
@@ -26,7 +26,7 @@ func (c *Caller) MustHandle(v *state.VM) error {
 }
 
 // CallHost carries a call to a VM's driver.
-func (s *Server) CallHost(ctx context.Context, v *state.VM, call vm.Call) (vm.Answer, error) {
+func (s *Server) CallHost(ctx context.Context, v *model.VM, call vm.Call) (vm.Answer, error) {
 	c := CallerOf(ctx)
 	c.EndTurn()
 	if call.Trace == 0 && !call.Counters {

@@ -14,7 +14,9 @@ import (
 	"strconv"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -80,7 +82,7 @@ func (c *Caller) beginAttempt() error {
 
 // date gives the answer its version, and spares the log an attempt that is outdated, as a new client's first one is.
 // An old state is enough: if it lacks the key's answer, its version is older than that answer too.
-func (c *Caller) date(st *state.State) *client.Error {
+func (c *Caller) date(st *store.View) *client.Error {
 	c.setVersion(st.Ledger().Version())
 	if c.Token.ReadOnly {
 		c.Attempt = nil // keys are shared with the tokens that write. It can only revoke itself, which cannot happen twice.
@@ -105,7 +107,7 @@ func (c *Caller) inDoubt() bool {
 	return c.Attempt != nil && c.Request.Header.Get(client.InDoubtHeader) == "true"
 }
 
-func (a *attempt) label(cmd *state.Command) {
+func (a *attempt) label(cmd *apply.Command) {
 	cmd.IdempotencyKey, cmd.SentAfter, cmd.Digest = a.Key, a.sentAfter, binary.BigEndian.Uint64(a.digest.Sum(nil))
 	cmd.QueryDigest = a.query
 }
@@ -123,11 +125,11 @@ func (c *Caller) Begin(ctx context.Context, version id.Version) error {
 	}
 	defer func() { c.Attempt = own }()
 	c.Attempt = &attempt{Key: own.begunKey(), digest: own.digest, sentAfter: own.sentAfter}
-	_, err := c.Server.Submit(ctx, &state.Command{Settle: &state.Settle{Version: version}})
+	_, err := c.Server.Submit(ctx, &apply.Command{Settle: &apply.Settle{Version: version}})
 	return err
 }
 
-func (c *Caller) HasBegun(st *state.State) bool {
+func (c *Caller) HasBegun(st *store.View) bool {
 	return c.Attempt != nil && st.Answered(c.Token, c.Attempt.begunKey())
 }
 
@@ -142,8 +144,8 @@ func (c *Caller) settle(err error) error {
 		return err
 	}
 	ctx := context.WithValue(c.Request.Context(), CallerKey{}, c)
-	refusal := &state.Error{Code: state.Code(own.Code), Field: own.Field, Message: own.Message}
-	result, err := c.Server.Submit(ctx, &state.Command{Settle: &state.Settle{Refusal: refusal}})
+	refusal := &model.Error{Code: model.Code(own.Code), Field: own.Field, Message: own.Message}
+	result, err := c.Server.Submit(ctx, &apply.Command{Settle: &apply.Settle{Refusal: refusal}})
 	switch {
 	case err == nil:
 		return c.AlreadyApplied(result.Version)

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // localRoutes are all that the local socket serves. It makes only an operator's token, and every other change needs one, which the trail then names.
@@ -28,7 +28,7 @@ func (c *Caller) admitLocal() error {
 	if !slices.Contains(localRoutes, c.Request.Pattern) {
 		return Fail(client.CodeForbidden, "", "the local socket serves only %q: use a token for the rest", localRoutes)
 	}
-	c.Token, c.Attempt = &state.Token{Role: state.RoleOperator}, nil // keys belong to tokens, and a repeated secret makes no second token
+	c.Token, c.Attempt = &model.Token{Role: model.RoleOperator}, nil // keys belong to tokens, and a repeated secret makes no second token
 	return c.reserve()
 }
 

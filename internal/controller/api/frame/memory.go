@@ -8,7 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -36,7 +36,7 @@ func (c *Caller) holder() share.Holder {
 	switch {
 	case c.Token == nil:
 		return share.Stranger(c.Request.RemoteAddr)
-	case c.Token.Role == state.RoleTenant:
+	case c.Token.Role == model.RoleTenant:
 		return share.Holder{Tenant: c.Token.Tenant, Token: uint64(c.Token.ID)}
 	}
 	return share.Holder{Tenant: c.Tenant | 1<<id.TenantBits, Token: uint64(c.Token.ID)}

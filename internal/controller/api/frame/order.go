@@ -1,7 +1,8 @@
 package frame
 
 import (
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -18,16 +19,16 @@ type OrderedList struct {
 
 // lists are those that the state has in both orders.
 type lists interface {
-	Tenants(cursor string, limit int) state.Page[state.Tenant]
-	Groups(owner id.Tenant, cursor string, limit int) state.Page[*state.Group]
-	VMs(owner id.Tenant, cursor string, limit int, keep func(*state.VM) bool) state.Page[*state.VM]
-	Members(owner id.Tenant, g id.Group, cursor string, limit int) state.Page[*state.VM]
-	HostVMs(target id.Host, cursor string, limit int) state.Page[*state.VM]
-	DiskSnapshots(owner id.Tenant, cursor string, limit int, keep func(*state.DiskSnapshot) bool) state.Page[*state.DiskSnapshot]
-	FailedVMs(cursor string, limit int) state.Page[*state.VM]
+	Tenants(cursor string, limit int) model.Page[model.Tenant]
+	Groups(owner id.Tenant, cursor string, limit int) model.Page[*model.Group]
+	VMs(owner id.Tenant, cursor string, limit int, keep func(*model.VM) bool) model.Page[*model.VM]
+	Members(owner id.Tenant, g id.Group, cursor string, limit int) model.Page[*model.VM]
+	HostVMs(target id.Host, cursor string, limit int) model.Page[*model.VM]
+	DiskSnapshots(owner id.Tenant, cursor string, limit int, keep func(*model.DiskSnapshot) bool) model.Page[*model.DiskSnapshot]
+	FailedVMs(cursor string, limit int) model.Page[*model.VM]
 }
 
-func (o Ordered) Lists(st *state.State) lists {
+func (o Ordered) Lists(st *store.View) lists {
 	if o.Order == "" {
 		return st
 	}
@@ -38,7 +39,7 @@ func (o Ordered) Lists(st *state.State) lists {
 const LongList = 5000
 
 // sortsLongList reports whether the request may cost many times as much as other reads, and so must not take their turns.
-func (c *Caller) sortsLongList(st *state.State) bool {
+func (c *Caller) sortsLongList(st *store.View) bool {
 	if c.Request.URL.RawQuery == "" {
 		return false
 	}

@@ -9,7 +9,8 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // Paged is the input of every list.
@@ -47,7 +48,7 @@ func (c *Caller) Cursor(key string) string {
 }
 
 // Continues refuses the cursor of a list of VMs or groups that could now skip or repeat one.
-func (c *Caller) Continues(st *state.State, in *Paged) error {
+func (c *Caller) Continues(st *store.View, in *Paged) error {
 	if !st.Continues(c.Tenant, in.Last) {
 		return listChanged()
 	}
@@ -59,7 +60,7 @@ func listChanged() error {
 }
 
 // Page converts a page of the state's objects.
-func Page[S, T any](c *Caller, st *state.State, p state.Page[S], convert func(S) T) client.Page[T] {
+func Page[S, T any](c *Caller, st *store.View, p model.Page[S], convert func(S) T) client.Page[T] {
 	out := client.Page[T]{Items: make([]T, len(p.Items)), Next: c.Cursor(p.Next), Version: client.Version(st.Ledger().Version())}
 	for i, item := range p.Items {
 		out.Items[i] = convert(item)
@@ -68,13 +69,13 @@ func Page[S, T any](c *Caller, st *state.State, p state.Page[S], convert func(S)
 }
 
 // PageOf takes a page from a short list that has no index.
-func PageOf[T any](all []T, in *Paged, key func(T) string) (state.Page[T], error) {
+func PageOf[T any](all []T, in *Paged, key func(T) string) (model.Page[T], error) {
 	last := slices.IndexFunc(all, func(item T) bool { return key(item) == in.Last })
 	if last < 0 && in.Last != "" {
-		return state.Page[T]{}, listChanged()
+		return model.Page[T]{}, listChanged()
 	}
 	if all = all[last+1:]; len(all) <= in.Limit {
-		return state.Page[T]{Items: all}, nil
+		return model.Page[T]{Items: all}, nil
 	}
-	return state.Page[T]{Items: all[:in.Limit], Next: key(all[in.Limit-1])}, nil
+	return model.Page[T]{Items: all[:in.Limit], Next: key(all[in.Limit-1])}, nil
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -64,13 +64,13 @@ func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() err
 }
 
 // ReadFresh is a linearizable read on nobody's behalf.
-func (s *Server) ReadFresh(ctx context.Context, f func(*state.State)) error {
+func (s *Server) ReadFresh(ctx context.Context, f func(*store.View)) error {
 	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
 	return s.readBy(ctx, f)
 }
 
-func (s *Server) readBy(ctx context.Context, f func(*state.State)) error {
+func (s *Server) readBy(ctx context.Context, f func(*store.View)) error {
 	if s.Backend.Read(ctx, f) == nil {
 		return nil
 	}
@@ -81,14 +81,14 @@ func (s *Server) readBy(ctx context.Context, f func(*state.State)) error {
 }
 
 // Read runs f, which must be cheap, on a linearizable view, if the caller's token holds in that view.
-func (s *Server) Read(ctx context.Context, f func(*state.State) error) (outcome error) {
+func (s *Server) Read(ctx context.Context, f func(*store.View) error) (outcome error) {
 	c := CallerOf(ctx)
 	c.EndTurn()
 	read := s.ReadFresh
 	if ctx.Done() == c.Request.Context().Done() { // the route has set no limit of its own
 		ctx, read = s.quorumWait.next(), s.readBy
 	}
-	err := read(ctx, func(st *state.State) {
+	err := read(ctx, func(st *store.View) {
 		if outcome = c.authenticate(st); outcome == nil {
 			c.Fresh = true
 			outcome = f(st)
@@ -101,14 +101,14 @@ func (s *Server) Read(ctx context.Context, f func(*state.State) error) (outcome 
 }
 
 // ReadInTurn is read for an f that may be dear. The state only moves on, so its view is as fresh.
-func (s *Server) ReadInTurn(ctx context.Context, f func(*state.State) error) error {
+func (s *Server) ReadInTurn(ctx context.Context, f func(*store.View) error) error {
 	return s.ReadWeighed(ctx, CallerOf(ctx).sortsLongList, f)
 }
 
 // ReadWeighed asks isLong whether f may cost many times as much as other reads, and so must not take their turns.
-func (s *Server) ReadWeighed(ctx context.Context, isLong func(*state.State) bool, f func(*state.State) error) error {
+func (s *Server) ReadWeighed(ctx context.Context, isLong func(*store.View) bool, f func(*store.View) error) error {
 	c, turns := CallerOf(ctx), s.Reads
-	err := s.Read(ctx, func(st *state.State) error {
+	err := s.Read(ctx, func(st *store.View) error {
 		if isLong(st) {
 			turns = s.LongReads
 		}
@@ -118,19 +118,19 @@ func (s *Server) ReadWeighed(ctx context.Context, isLong func(*state.State) bool
 		return err
 	}
 	return c.InTurn(ctx, turns, func() (err error) {
-		s.Backend.Peek(func(st *state.State) { err = f(st) })
+		s.Backend.Peek(func(st *store.View) { err = f(st) })
 		return err
 	})
 }
 
 // Show answers with what f finds in a linearizable read. The tenant in the path, if any, exists.
-func Show[T any](ctx context.Context, s *Server, f func(*state.State, *Caller) (T, error)) (*Reply[T], error) {
+func Show[T any](ctx context.Context, s *Server, f func(*store.View, *Caller) (T, error)) (*Reply[T], error) {
 	return ShowWeighed(ctx, s, CallerOf(ctx).sortsLongList, f)
 }
 
-func ShowWeighed[T any](ctx context.Context, s *Server, isLong func(*state.State) bool, f func(*state.State, *Caller) (T, error)) (*Reply[T], error) {
+func ShowWeighed[T any](ctx context.Context, s *Server, isLong func(*store.View) bool, f func(*store.View, *Caller) (T, error)) (*Reply[T], error) {
 	c, out := CallerOf(ctx), &Reply[T]{}
-	return out, s.ReadWeighed(ctx, isLong, func(st *state.State) (err error) {
+	return out, s.ReadWeighed(ctx, isLong, func(st *store.View) (err error) {
 		if _, ok := st.Tenant(c.Tenant); c.Tenant != 0 && !ok {
 			return Missing("tenant", c.Tenant.String())
 		}

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -23,12 +23,12 @@ type rolloutIndex struct {
 	tenants map[id.Version][]id.Tenant
 }
 
-func (r *rollouts) start(peek func(func(*state.State))) {
+func (r *rollouts) start(peek func(func(*store.View))) {
 	r.newest.Store(new(rolloutIndex))
 	r.indexes.Rest, r.indexes.MaxGap = 9, timing.Retry
 	r.indexes.Work = func() *rolloutIndex {
 		index := &rolloutIndex{tenants: map[id.Version][]id.Tenant{}}
-		peek(func(st *state.State) {
+		peek(func(st *store.View) {
 			index.upTo = st.Ledger().Version()
 			for v, t := range st.Unconfirmed() {
 				index.tenants[v] = append(index.tenants[v], t)
@@ -40,7 +40,7 @@ func (r *rollouts) start(peek func(func(*state.State))) {
 }
 
 // RollingOut lists the tenants in which a version is not yet enforced, in a state that has been read.
-func (s *Server) RollingOut(ctx context.Context, st *state.State, v id.Version) (_ []id.Tenant, err error) {
+func (s *Server) RollingOut(ctx context.Context, st *store.View, v id.Version) (_ []id.Tenant, err error) {
 	index := s.rollouts.newest.Load()
 	// What came before a restore is in force again with it.
 	restored := max(v, st.Ledger().RestoredAt())

@@ -13,7 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 const DiskMediaType = "application/octet-stream"
@@ -64,7 +64,7 @@ func Route[I, O any](s *Server, o huma.Operation, handle func(context.Context, *
 		out, err := handle(ctx, in)
 		if err != nil {
 			c := CallerOf(ctx)
-			if refusal, ok := errors.AsType[*state.Error](err); ok {
+			if refusal, ok := errors.AsType[*model.Error](err); ok {
 				err = FromState(refusal)
 			}
 			return nil, c.refused(c.makeRefusalFinal(c.settle(err)))
@@ -107,8 +107,8 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 		if c.Token != nil && c.Token.ReadOnly && !reads(o) {
 			return Fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor read a backup, a key, a disk or a console")
 		}
-		if len(r.Header.Get(keyHeader)) > state.MaxTextLength {
-			return Fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
+		if len(r.Header.Get(keyHeader)) > model.MaxTextLength {
+			return Fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", model.MaxTextLength)
 		}
 		if keyed {
 			if err := a.Writes.Shuts(c.account(), uint64(c.Token.ID)); err != nil && !c.inDoubt() {

@@ -26,7 +26,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/console"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -39,16 +41,16 @@ import (
 type Backend interface {
 	// Submit fills in Request and At, and returns once the command has been applied here.
 	// After an error the command may still commit.
-	Submit(context.Context, *state.Command) (state.Result, error)
+	Submit(context.Context, *apply.Command) (model.Result, error)
 	// Present tells the cluster's time, and the date.
-	Present() state.Present
+	Present() model.Present
 	// Read shows a state that holds everything committed before the call.
-	Read(context.Context, func(*state.State)) error
+	Read(context.Context, func(*store.View)) error
 	// Peek shows this replica's state, however old.
-	Peek(func(*state.State))
+	Peek(func(*store.View))
 	// Await returns once done holds. It tries again whenever a command touches the tenant,
 	// on a goroutine that all waits share, so done must be brief.
-	Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error
+	Await(ctx context.Context, tenant id.Tenant, done func(*store.View) bool) error
 	AwaitEnforced(context.Context, id.Tenant, id.Version) error
 	// Progress reads what the link knows, under its locks. Routes call it through Server.ProgressOf.
 	Progress(id.Tenant, id.Version) rollout.Progress
@@ -59,7 +61,7 @@ type Backend interface {
 	Sighting(rollout.SessionRef) rollout.Sighting
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 	// Snapshot holds commands up for as long as it takes to list the hosts and tenants. write does not.
-	Snapshot() (of *state.State, write func(io.Writer) error)
+	Snapshot() (of *store.View, write func(io.Writer) error)
 	Backup(context.Context, io.Writer) error
 	Consensus() *consensus.Node
 }

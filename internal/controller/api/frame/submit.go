@@ -10,15 +10,17 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// Submit commits a command as the caller's. The state machine's refusal is returned as a *state.Error.
-func (s *Server) Submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+// Submit commits a command as the caller's. The state machine's refusal is returned as a *model.Error.
+func (s *Server) Submit(ctx context.Context, cmd *apply.Command) (model.Result, error) {
 	if err := cmd.Check(); err != nil {
-		return state.Result{}, err
+		return model.Result{}, err
 	}
 	c := CallerOf(ctx)
 	cmd.Actor = c.Token.ID
@@ -30,7 +32,7 @@ func (s *Server) Submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	}
 	ticket, err := s.awaitTurn(ctx, cmd)
 	if err != nil {
-		return state.Result{}, err
+		return model.Result{}, err
 	}
 	// A client that hangs up does not take its command out of the log, so it keeps its place in the window.
 	result, err := s.Backend.Submit(s.quorumWait.next(), cmd)
@@ -43,7 +45,7 @@ func (s *Server) Submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		c.Attempt.Settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
 		c.setVersion(result.Version)
 	}
-	applied := result.Err == nil || result.Err.Code == state.CodeAlreadyApplied
+	applied := result.Err == nil || result.Err.Code == model.CodeAlreadyApplied
 	switch {
 	case result.Replayed && applied && c.Tenant != id.Fleet && c.namesAnyTenant() && result.Tenant != c.Tenant:
 		// The name has passed to another tenant, or may have: an old or a lost answer does not say whose it was.
@@ -51,7 +53,7 @@ func (s *Server) Submit(ctx context.Context, cmd *state.Command) (state.Result, 
 		return result, c.AlreadyApplied(result.Version)
 	case result.Err == nil:
 		return result, nil
-	case result.Err.Code == state.CodeAlreadyApplied:
+	case result.Err.Code == model.CodeAlreadyApplied:
 		return result, c.AlreadyApplied(result.Version)
 	}
 	return result, result.Err
@@ -61,7 +63,7 @@ func (s *Server) Submit(ctx context.Context, cmd *state.Command) (state.Result, 
 const longestWait = 3 * timing.Turn
 
 // awaitTurn returns once the scheduler lets a command go to the log.
-func (s *Server) awaitTurn(ctx context.Context, cmd *state.Command) (*scheduler.Ticket, error) {
+func (s *Server) awaitTurn(ctx context.Context, cmd *apply.Command) (*scheduler.Ticket, error) {
 	c, arrived := CallerOf(ctx), time.Now()
 	r := scheduler.Request{
 		Tenant: c.account(), Token: uint64(c.Token.ID), Deadline: arrived.Add(longestWait), Bytes: int(c.Request.ContentLength), InDoubt: c.inDoubt(),
@@ -69,7 +71,7 @@ func (s *Server) awaitTurn(ctx context.Context, cmd *state.Command) (*scheduler.
 	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
 		r.Bytes = len(cmd.Encode())
 	}
-	s.Backend.Peek(func(st *state.State) { r.Impact = cmd.Impact(st) })
+	s.Backend.Peek(func(st *store.View) { r.Impact = cmd.Impact(st) })
 	r.Class = scheduler.ClassOf(r.Impact)
 	c.intake.rank(r.Class != scheduler.Ordinary)
 	if !c.paid && r.Class != scheduler.Ordinary {

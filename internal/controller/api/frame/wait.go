@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-func HostName(st *state.State, h id.Host) string {
+func HostName(st *store.View, h id.Host) string {
 	record, _ := st.Host(h)
 	return cmp.Or(record.Name, h.String())
 }
@@ -64,8 +66,8 @@ type Goal struct {
 
 // Commit submits a command, and waits as the request asks. describe turns the
 // result into a goal and the edits' results.
-func (s *Server) Commit(ctx context.Context, w Waiting, cmd *state.Command,
-	describe func(*state.Result) (Goal, []client.EditResult)) (*Reply[client.Change], error) {
+func (s *Server) Commit(ctx context.Context, w Waiting, cmd *apply.Command,
+	describe func(*model.Result) (Goal, []client.EditResult)) (*Reply[client.Change], error) {
 	c := CallerOf(ctx)
 	c.reached.parsed = time.Now()
 	hold, waits, err := w.Hold()
@@ -156,7 +158,7 @@ func (s *Server) awaitEnforced(ctx context.Context, g *Goal) bool {
 }
 
 // operation reads what the change still asks of VMs. An operator's wait covers whichever tenants the version changed.
-func (g *Goal) operation(st *state.State, c *Caller) state.Operation {
+func (g *Goal) operation(st *store.View, c *Caller) model.Operation {
 	own := st.Operation(g.Tenant, g.Version)
 	if !c.IsOperator() || g.Tenant == id.Fleet {
 		return own
@@ -171,10 +173,10 @@ func (s *Server) awaitVMs(ctx context.Context, c *Caller, g *Goal) {
 	if g.plain {
 		return
 	}
-	var op state.Operation
-	s.Backend.Peek(func(st *state.State) { op = g.operation(st, c) })
+	var op model.Operation
+	s.Backend.Peek(func(st *store.View) { op = g.operation(st, c) })
 	for _, open := range op.Open {
-		if s.Backend.Await(ctx, open.Tenant, func(st *state.State) bool { return !st.Expects(g.Version, open) }) != nil {
+		if s.Backend.Await(ctx, open.Tenant, func(st *store.View) bool { return !st.Expects(g.Version, open) }) != nil {
 			return
 		}
 	}
@@ -191,8 +193,8 @@ func (s *Server) report(c *Caller, g *Goal, results []client.EditResult, waited 
 		return out, nil
 	}
 	behind, awaited := id.Fleet, g.Version
-	var op state.Operation
-	s.Backend.Peek(func(st *state.State) {
+	var op model.Operation
+	s.Backend.Peek(func(st *store.View) {
 		for _, t := range g.Affected {
 			if !st.Enforced(t, g.Version) {
 				change.Stage, behind = client.Committed, t
@@ -227,7 +229,7 @@ func (s *Server) report(c *Caller, g *Goal, results []client.EditResult, waited 
 }
 
 // pendingVMs includes one that has failed for good, so that such a change never counts as done.
-func pendingVMs(op *state.Operation) (vms []client.VMID) {
+func pendingVMs(op *model.Operation) (vms []client.VMID) {
 	for _, open := range op.Open {
 		vms = append(vms, client.VMID(open.VM.String()))
 	}
@@ -243,7 +245,7 @@ func (s *Server) Progress(p rollout.Progress, nameHosts bool) client.Progress {
 	if !nameHosts {
 		return out
 	}
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		for _, w := range p.Waiting[:min(len(p.Waiting), namedHolders)] {
 			out.Waiting = append(out.Waiting, client.Holder{
 				Host: client.HostID(w.Host.String()), Name: HostName(st, w.Host),
@@ -254,6 +256,6 @@ func (s *Server) Progress(p rollout.Progress, nameHosts bool) client.Progress {
 	return out
 }
 
-func EpochOf(st *state.State) client.Epoch { return FormatEpoch(st.Ledger().Epoch()) }
+func EpochOf(st *store.View) client.Epoch { return FormatEpoch(st.Ledger().Epoch()) }
 
 func FormatEpoch(e id.Epoch) client.Epoch { return client.Epoch(strconv.FormatUint(uint64(e), 16)) }

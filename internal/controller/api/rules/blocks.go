@@ -8,7 +8,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
@@ -42,7 +44,7 @@ func (s routes) blockRoutes() {
 func (s routes) defaultBlockRoutes() {
 	frame.Route(s.Server, frame.Op("get-default-blocks", "GET /v1/default-blocks", frame.Operators, "List the blocks that new tenants get"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.DefaultBlocks], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (client.DefaultBlocks, error) {
+			return frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (client.DefaultBlocks, error) {
 				out := client.DefaultBlocks{Blocks: []client.Block{}}
 				for _, b := range st.DefaultBlocks() {
 					out.Blocks = append(out.Blocks, view.Block(nil, b.Block()))
@@ -61,7 +63,7 @@ func (s routes) defaultBlockRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			return s.Commit(ctx, in.Waiting, &state.Command{DefaultBlocks: &state.EditDefaultBlocks{Blocks: l.Blocks, Remove: remove, SpareVMs: !remove && !in.Body.CoverOwnVMs}}, edits.AwaitFleet)
+			return s.Commit(ctx, in.Waiting, &apply.Command{DefaultBlocks: &apply.EditDefaultBlocks{Blocks: l.Blocks, Remove: remove, SpareVMs: !remove && !in.Body.CoverOwnVMs}}, edits.AwaitFleet)
 		}
 	}
 	frame.Route(s.Server, frame.Op("add-default-blocks", "POST /v1/default-blocks", frame.Operators, "Give each new tenant some blocks, as the operator's"), edit(false))
@@ -79,17 +81,17 @@ func (s routes) listBlocks(ctx context.Context, in *struct {
 	if err != nil && in.Address != "" {
 		return nil, err
 	}
-	set := state.RuleSetID(fold.Text(in.Set))
-	wanted := func(b *state.Block) bool {
+	set := model.RuleSetID(fold.Text(in.Set))
+	wanted := func(b *model.Block) bool {
 		return (in.Address == "" || b.Flows.CIDR.Contains(addr)) && (in.By == "" || in.By == view.OwnerRole(b.ByOperator)) && (set == "" || set == b.Set)
 	}
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Block], error) {
-		return frame.Page(c, st, st.BlockPage(c.Tenant, in.Last, in.Limit, wanted), func(b *state.Block) client.Block { return presentBlock(st, b) }), nil
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Block], error) {
+		return frame.Page(c, st, st.BlockPage(c.Tenant, in.Last, in.Limit, wanted), func(b *model.Block) client.Block { return presentBlock(st, b) }), nil
 	})
 }
 
 // presentBlock also says whether a block of the present is enforced.
-func presentBlock(st *state.State, b *state.Block) client.Block {
+func presentBlock(st *store.View, b *model.Block) client.Block {
 	out := view.Block(st.Calendar(), b)
 	out.Pending = !st.Enforced(b.Tenant, b.Added)
 	return out

@@ -6,7 +6,10 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 const (
@@ -23,8 +26,8 @@ type proposedChange struct {
 
 // trial is the outcome of a dry run, with the state that it was tried on.
 type trial struct {
-	state.Preview
-	on *state.State
+	apply.Preview
+	on *store.View
 }
 
 func (s routes) dryRunRoutes() {
@@ -51,7 +54,7 @@ func (s routes) dryRunRoutes() {
 }
 
 func (s routes) tryEdits(ctx context.Context, list []client.Edit) (trial, error) {
-	change := &state.Change{}
+	change := &change.Change{}
 	located, err := edits.Compile(ctx, s.Server, change, list, edits.Condition{}, edits.InEdits)
 	if err != nil {
 		return trial{}, err
@@ -61,17 +64,17 @@ func (s routes) tryEdits(ctx context.Context, list []client.Edit) (trial, error)
 }
 
 // dryRun puts a change through the checks that its commit would meet.
-func (s routes) dryRun(ctx context.Context, change *state.Change) (tried trial, _ error) {
-	command := &state.Command{At: s.Now(), Actor: frame.CallerOf(ctx).Token.ID, Change: change}
+func (s routes) dryRun(ctx context.Context, change *change.Change) (tried trial, _ error) {
+	command := &apply.Command{At: s.Now(), Actor: frame.CallerOf(ctx).Token.ID, Change: change}
 	if refusal := command.Check(); refusal != nil {
 		return trial{}, refusal
 	}
-	isLong := func(st *state.State) bool {
+	isLong := func(st *store.View) bool {
 		return len(change.Edits) > fewEdits || entriesTried(st, change) > frame.LongList || command.Impact(st).Work > longTrial
 	}
-	err := s.ReadWeighed(ctx, isLong, func(st *state.State) error {
+	err := s.ReadWeighed(ctx, isLong, func(st *store.View) error {
 		// A draft copies a group only once, however often the edits go through it.
-		if err := frame.CallerOf(ctx).Charge(markCost*min(command.Impact(st).Work, state.MaxRulesPerChange) + triedEntryCost*entriesTried(st, change)); err != nil {
+		if err := frame.CallerOf(ctx).Charge(markCost*min(command.Impact(st).Work, model.MaxRulesPerChange) + triedEntryCost*entriesTried(st, change)); err != nil {
 			return err
 		}
 		preview, refusal := command.DryRun(st)

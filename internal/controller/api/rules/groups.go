@@ -7,7 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // InGroup is the input of the routes about one group.
@@ -84,7 +85,7 @@ func (s routes) listGroups(ctx context.Context, in *struct {
 	frame.Paged
 	frame.Ordered
 }) (*frame.Reply[client.Page[client.Group]], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Group], error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Group], error) {
 		groups := in.Lists(st).Groups(c.Tenant, in.Last, in.Limit)
 		rules := 0
 		for i, g := range groups.Items {
@@ -94,7 +95,7 @@ func (s routes) listGroups(ctx context.Context, in *struct {
 				break
 			}
 		}
-		return frame.Page(c, st, groups, func(g *state.Group) client.Group { return describeGroup(c, st, g) }), c.Continues(st, &in.Paged)
+		return frame.Page(c, st, groups, func(g *model.Group) client.Group { return describeGroup(c, st, g) }), c.Continues(st, &in.Paged)
 	})
 }
 
@@ -102,7 +103,7 @@ func (s routes) getGroup(ctx context.Context, in *struct {
 	frame.InTenant
 	InGroup
 }) (*view.Tagged[client.Group], error) {
-	out, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Group, error) {
+	out, err := frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Group, error) {
 		g := st.Group(c.Tenant, view.GroupRef(in.Group))
 		if g == nil {
 			return client.Group{}, frame.Missing("group", string(in.Group))
@@ -118,7 +119,7 @@ func (s routes) listMembers(ctx context.Context, in *struct {
 	frame.Paged
 	frame.Ordered
 }) (*frame.Reply[client.Page[client.VM]], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.VM], error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.VM], error) {
 		g := st.Group(c.Tenant, view.GroupRef(in.Group))
 		if g == nil {
 			return client.Page[client.VM]{}, frame.Missing("group", string(in.Group))
@@ -128,7 +129,7 @@ func (s routes) listMembers(ctx context.Context, in *struct {
 }
 
 // describeGroup returns what is valid until the caller's answer is written.
-func describeGroup(c *frame.Caller, st *state.State, g *state.Group) client.Group {
+func describeGroup(c *frame.Caller, st *store.View, g *model.Group) client.Group {
 	out := client.Group{
 		ID: client.GroupID(g.ID.String()), Name: g.Name, Description: g.Description,
 		Rules: c.Rules.Take(len(g.Rules)), Members: st.MemberCount(g.Tenant, g.ID), ETag: view.ETag(g.Version),

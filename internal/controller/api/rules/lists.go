@@ -9,8 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // InList is the input of the routes about one address list.
@@ -51,8 +51,8 @@ func (s routes) listLists(ctx context.Context, in *struct {
 	if err != nil && in.Address != "" {
 		return nil, err
 	}
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.AddressList], error) {
-		var page state.Page[*model.AddressList]
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.AddressList], error) {
+		var page model.Page[*model.AddressList]
 		users := 0
 		for _, l := range st.Lists(c.Tenant) {
 			if l.Name <= in.Last || in.Address != "" && !l.Holds(addr) {
@@ -73,11 +73,11 @@ func (s routes) getList(ctx context.Context, in *struct {
 	InList
 	Entries bool `query:"entries" default:"true" doc:"With false, the entries are left out."`
 }) (*view.Tagged[client.AddressList], error) {
-	find := func(st *state.State) *model.AddressList {
+	find := func(st *store.View) *model.AddressList {
 		return st.List(frame.CallerOf(ctx).Tenant, ruletext.ListName(in.List))
 	}
-	isLong := func(st *state.State) bool { return in.Entries && find(st).EntriesOrNone().Len() > frame.LongList }
-	out, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *state.State, c *frame.Caller) (client.AddressList, error) {
+	isLong := func(st *store.View) bool { return in.Entries && find(st).EntriesOrNone().Len() > frame.LongList }
+	out, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *store.View, c *frame.Caller) (client.AddressList, error) {
 		l := find(st)
 		if l == nil {
 			return client.AddressList{}, frame.Fail(client.CodeNotFound, "list", "there is no address list %.80q: list them to see their names", in.List)
@@ -95,7 +95,7 @@ func (s routes) getList(ctx context.Context, in *struct {
 	return &view.Tagged[client.AddressList]{ETag: out.Body.ETag, Body: out.Body}, err
 }
 
-func describeList(st *state.State, l *model.AddressList) client.AddressList {
+func describeList(st *store.View, l *model.AddressList) client.AddressList {
 	out := client.AddressList{
 		Name: l.Name, Description: l.Description, Keeper: l.Keeper, Size: l.Entries.Len(), UsedBy: []string{}, Pending: !st.Enforced(l.Tenant, l.Version), ETag: view.ETag(l.Version),
 	}

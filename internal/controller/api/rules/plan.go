@@ -12,7 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -21,9 +22,9 @@ import (
 // It holds rules with their peers by folded name, since a new group has no id yet.
 type plan struct {
 	current *tenantPolicy
-	change  state.Change
+	change  change.Change
 	lines   []int // of the file, for each edit
-	now     state.Date
+	now     model.Date
 	// restsOnBlocks says that the plan is right only while the blocks stay as they were read.
 	restsOnBlocks bool
 }
@@ -34,10 +35,10 @@ type rewrite struct {
 	members int
 }
 
-func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
-	specs := make([]state.RuleSpec, len(g.Rules))
+func (p *tenantPolicy) rulesOf(g *model.Group) []model.RuleSpec {
+	specs := make([]model.RuleSpec, len(g.Rules))
 	for i, r := range g.Rules {
-		specs[i] = p.byName(state.RuleSpec{Rule: r, Term: state.Term{Expires: p.calendar.Until(g.Expires(r))}})
+		specs[i] = p.byName(model.RuleSpec{Rule: r, Term: model.Term{Expires: p.calendar.Until(g.Expires(r))}})
 		if text := g.RuleDescription(r); text != "" {
 			specs[i].Description = &text
 		}
@@ -45,14 +46,14 @@ func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
 	return specs
 }
 
-func (p *tenantPolicy) byName(spec state.RuleSpec) state.RuleSpec {
+func (p *tenantPolicy) byName(spec model.RuleSpec) model.RuleSpec {
 	if name, ok := p.names[spec.Rule.Peer]; ok {
 		spec.Rule.Peer, spec.PeerName = 0, fold.Text(name)
 	}
 	return spec
 }
 
-func describeSpec(spec state.RuleSpec) client.Rule {
+func describeSpec(spec model.RuleSpec) client.Rule {
 	r := ruletext.DescribeNamed(spec.Rule, spec.PeerName)
 	r.Description, r.Expires = spec.Description, spec.Term.Expires.Time()
 	if r.PeerName != "" {
@@ -61,7 +62,7 @@ func describeSpec(spec state.RuleSpec) client.Rule {
 	return r
 }
 
-func (p *plan) add(line int, e state.Edit) {
+func (p *plan) add(line int, e change.Edit) {
 	p.change.Edits, p.lines = append(p.change.Edits, e), append(p.lines, line)
 }
 
@@ -71,17 +72,17 @@ func (p *plan) reach(whole *policyfile.File) error {
 	file := whole.Groups
 	// The quota is all that bounds such a change, so a file far past it must not reach the log.
 	t, listed := p.current.tenant, 0
-	if len(file) > max(t.Quotas.Groups, t.Usage.Groups, state.MaxEdits) {
+	if len(file) > max(t.Quotas.Groups, t.Usage.Groups, model.MaxEdits) {
 		return atLine(0, frame.Fail(client.CodeQuota, "", "the file has %d groups, and the quota is %d; ask the operator for more", len(file), t.Quotas.Groups))
 	}
 	for _, g := range file {
 		listed += len(g.Rules)
-		if listed > max(t.Quotas.Rules, t.Usage.Rules, state.MaxRulesPerChange) {
+		if listed > max(t.Quotas.Rules, t.Usage.Rules, model.MaxRulesPerChange) {
 			return atLine(g.Line, frame.Fail(client.CodeQuota, "", "the file has %d rules by the end of this group, and the quota is %d; ask the operator for more", listed, t.Quotas.Rules))
 		}
 	}
 	slices.SortFunc(file, func(a, b policyfile.Group) int { return cmp.Compare(fold.Text(a.Name), fold.Text(b.Name)) })
-	existing := map[string]*state.Group{}
+	existing := map[string]*model.Group{}
 	for _, g := range p.current.groups {
 		existing[fold.Text(g.Name)] = g
 	}
@@ -89,18 +90,18 @@ func (p *plan) reach(whole *policyfile.File) error {
 	if err != nil {
 		return err
 	}
-	kept[state.DefaultGroupName] = true
+	kept[model.DefaultGroupName] = true
 	for _, want := range file {
 		kept[fold.Text(want.Name)] = true
 		switch g := existing[fold.Text(want.Name)]; {
 		case g == nil:
-			p.add(want.Line, state.Edit{CreateGroup: &state.CreateGroup{Name: want.Name, Description: want.Description}})
+			p.add(want.Line, change.Edit{CreateGroup: &change.CreateGroup{Name: want.Name, Description: want.Description}})
 		case g.Description != want.Description:
-			p.add(want.Line, state.Edit{UpdateGroup: &state.UpdateGroup{Group: state.GroupRef{ID: g.ID}, Description: &want.Description}})
+			p.add(want.Line, change.Edit{UpdateGroup: &change.UpdateGroup{Group: model.GroupRef{ID: g.ID}, Description: &want.Description}})
 		}
 	}
 	for _, want := range file {
-		var before, after []state.RuleSpec
+		var before, after []model.RuleSpec
 		if g := existing[fold.Text(want.Name)]; g != nil {
 			before = p.current.rulesOf(g)
 		}
@@ -120,34 +121,34 @@ func (p *plan) reach(whole *policyfile.File) error {
 			}
 			after = append(after, spec)
 		}
-		if len(after) > 2*state.MaxRulesPerGroup {
-			return atLine(want.Line, frame.Fail(client.CodeInvalid, "", "a group can have at most %d rules each way", state.MaxRulesPerGroup))
+		if len(after) > 2*model.MaxRulesPerGroup {
+			return atLine(want.Line, frame.Fail(client.CodeInvalid, "", "a group can have at most %d rules each way", model.MaxRulesPerGroup))
 		}
 		if len(without(after, before))+len(without(before, after)) > 0 || !maps.Equal(descriptions(before), descriptions(after)) {
-			p.add(want.Line, state.Edit{SetRules: &state.SetRules{Group: state.GroupRef{Name: want.Name}, Rules: after}})
+			p.add(want.Line, change.Edit{SetRules: &change.SetRules{Group: model.GroupRef{Name: want.Name}, Rules: after}})
 		}
 	}
 	for _, g := range p.current.groups {
 		if !kept[fold.Text(g.Name)] {
-			p.add(0, state.Edit{DeleteGroup: &state.GroupRef{ID: g.ID}})
+			p.add(0, change.Edit{DeleteGroup: &model.GroupRef{ID: g.ID}})
 		}
 	}
 	return nil
 }
 
 // bare is a rule and its end, without its description.
-func bare(r state.RuleSpec) state.RuleSpec {
+func bare(r model.RuleSpec) model.RuleSpec {
 	r.Description = nil
 	return r
 }
 
 type described struct {
-	rule state.RuleSpec
+	rule model.RuleSpec
 	text string
 }
 
 // descriptions pairs rules with their descriptions. A rule that is listed twice may have two.
-func descriptions(rules []state.RuleSpec) map[described]bool {
+func descriptions(rules []model.RuleSpec) map[described]bool {
 	pairs := map[described]bool{}
 	for _, r := range rules {
 		if r.Description != nil {
@@ -158,8 +159,8 @@ func descriptions(rules []state.RuleSpec) map[described]bool {
 }
 
 // without returns the distinct rules of a that b lacks.
-func without(a, b []state.RuleSpec) (rest []state.RuleSpec) {
-	seen := make(map[state.RuleSpec]bool, len(b))
+func without(a, b []model.RuleSpec) (rest []model.RuleSpec) {
+	seen := make(map[model.RuleSpec]bool, len(b))
 	for _, r := range b {
 		seen[bare(r)] = true
 	}
@@ -172,7 +173,7 @@ func without(a, b []state.RuleSpec) (rest []state.RuleSpec) {
 }
 
 // locate points the state machine's refusal at the line that caused it.
-func (p *plan) locate(refusal *state.Error) *client.Error {
+func (p *plan) locate(refusal *model.Error) *client.Error {
 	if refusal.Edit == 0 || refusal.Edit > len(p.lines) { // a replayed refusal is of an earlier plan
 		return frame.FromState(refusal)
 	}
@@ -183,10 +184,10 @@ func (p *plan) locate(refusal *state.Error) *client.Error {
 func (p *plan) describe(tried trial) client.Plan {
 	out := client.Plan{ETag: view.ETag(p.current.version), Edits: len(p.change.Edits), Creates: []string{}, Deletes: []string{}, Opens: []client.Access{}, Closes: []client.Access{}}
 	words, spare := newPreviewer(tried.on, p.change.Tenant, tried.Preview), spareParts
-	order := func(d state.Diff[state.Group]) string { // by name, and deleted groups last
+	order := func(d model.Diff[model.Group]) string { // by name, and deleted groups last
 		return fmt.Sprint(d.After == nil, fold.Text(cmp.Or(d.After, d.Before).Name))
 	}
-	slices.SortFunc(tried.Groups, func(a, b state.Diff[state.Group]) int { return cmp.Compare(order(a), order(b)) })
+	slices.SortFunc(tried.Groups, func(a, b model.Diff[model.Group]) int { return cmp.Compare(order(a), order(b)) })
 	for _, d := range tried.Groups {
 		g, before, after := cmp.Or(d.After, d.Before), words.specs(d.Before), words.specs(d.After)
 		if d.Before == nil {
@@ -211,16 +212,16 @@ const spareParts = 10_000
 // beyond lists the traffic that the rules a allow and the rules b do not: widening
 // tcp/80 to tcp/80-90 opens tcp/81-90 and closes nothing. A rule that b covers
 // only in part is listed whole, if that is other than by ports, or if there are no lines to spare.
-func (r rewrite) beyond(a, b []state.RuleSpec, spare *int) (access []client.Access) {
-	b = slices.SortedFunc(slices.Values(b), func(x, y state.RuleSpec) int { return cmp.Compare(x.Rule.Lo, y.Rule.Lo) })
+func (r rewrite) beyond(a, b []model.RuleSpec, spare *int) (access []client.Access) {
+	b = slices.SortedFunc(slices.Values(b), func(x, y model.RuleSpec) int { return cmp.Compare(x.Rule.Lo, y.Rule.Lo) })
 	var parts []portRange
 	for _, spec := range without(a, b) {
 		if parts = appendUncovered(parts[:0], spec, b); len(parts) > 1+*spare {
 			parts = append(parts[:0], portRange{int(spec.Rule.Lo), int(spec.Rule.Hi)})
 		}
 		*spare -= max(len(parts)-1, 0)
-		var from state.Date
-		if i := slices.IndexFunc(b, func(other state.RuleSpec) bool { return other.Rule == spec.Rule && other.PeerName == spec.PeerName }); i >= 0 {
+		var from model.Date
+		if i := slices.IndexFunc(b, func(other model.RuleSpec) bool { return other.Rule == spec.Rule && other.PeerName == spec.PeerName }); i >= 0 {
 			from = b[i].Term.Expires
 		}
 		for _, part := range parts {
@@ -234,7 +235,7 @@ func (r rewrite) beyond(a, b []state.RuleSpec, spare *int) (access []client.Acce
 type portRange struct{ lo, hi int }
 
 // appendUncovered appends the ports of a rule that none of the others, which are sorted by their first port, allow.
-func appendUncovered(parts []portRange, spec state.RuleSpec, others []state.RuleSpec) []portRange {
+func appendUncovered(parts []portRange, spec model.RuleSpec, others []model.RuleSpec) []portRange {
 	next, last := int(spec.Rule.Lo), int(spec.Rule.Hi)
 	for _, other := range others {
 		lo, hi := int(other.Rule.Lo), int(other.Rule.Hi)
@@ -253,7 +254,7 @@ func appendUncovered(parts []portRange, spec state.RuleSpec, others []state.Rule
 	return parts
 }
 
-func coversButForPorts(wide, narrow state.RuleSpec) bool {
+func coversButForPorts(wide, narrow model.RuleSpec) bool {
 	w, n := wide.Rule, narrow.Rule
 	switch {
 	case w.Direction != n.Direction || w.Proto != n.Proto && w.Proto != policy.AnyProto,

@@ -6,7 +6,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/compile"
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -17,7 +18,7 @@ func (p *plan) reachBlocks(file *policyfile.File, mayEdit, coverOwnVMs bool) err
 	if file.Blocks == nil {
 		return nil
 	}
-	list := &state.BlockList{By: state.RoleTenant, SpareVMs: !coverOwnVMs}
+	list := &change.BlockList{By: model.RoleTenant, SpareVMs: !coverOwnVMs}
 	for _, b := range file.Blocks {
 		spec, err := compile.Block(b)
 		if err != nil {
@@ -27,15 +28,15 @@ func (p *plan) reachBlocks(file *policyfile.File, mayEdit, coverOwnVMs bool) err
 	}
 	// Blocks that match may change before the plan is applied. To set them all the same saves planning again.
 	if p.blocksDiffer(list.Blocks) || mayEdit && len(p.change.Edits) > 0 {
-		p.add(file.BlocksLine, state.Edit{SetBlocks: list})
+		p.add(file.BlocksLine, change.Edit{SetBlocks: list})
 	} else {
 		p.restsOnBlocks = true
 	}
 	return nil
 }
 
-func (p *plan) blocksDiffer(listed []state.BlockSpec) bool {
-	wanted := map[policy.Block]state.BlockSpec{}
+func (p *plan) blocksDiffer(listed []model.BlockSpec) bool {
+	wanted := map[policy.Block]model.BlockSpec{}
 	for _, spec := range listed {
 		if other, twice := wanted[spec.Flows]; !twice || policy.Time(other.Term.Expires).Before(policy.Time(spec.Term.Expires)) {
 			wanted[spec.Flows] = spec
@@ -48,6 +49,6 @@ func (p *plan) blocksDiffer(listed []state.BlockSpec) bool {
 		}
 		delete(wanted, had.Flows)
 	}
-	maps.DeleteFunc(wanted, func(_ policy.Block, spec state.BlockSpec) bool { return spec.Term.Over(p.now) })
+	maps.DeleteFunc(wanted, func(_ policy.Block, spec model.BlockSpec) bool { return spec.Term.Over(p.now) })
 	return len(wanted) > 0
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -26,14 +25,14 @@ func (p *plan) putLists(file []policyfile.List) (kept map[string]bool, _ error) 
 			return l.Name == want.Name && l.Description == want.Description && slices.Equal(l.Entries, want.Entries)
 		}
 		if !slices.ContainsFunc(p.current.lists, matches) {
-			p.add(want.Line, state.Edit{PutList: &change.PutList{Name: want.Name, Entries: want.Entries, Description: &want.Description}})
+			p.add(want.Line, change.Edit{PutList: &change.PutList{Name: want.Name, Entries: want.Entries, Description: &want.Description}})
 		}
 	}
 	for _, l := range p.current.lists {
 		if file == nil {
 			kept[l.PeerName()] = true
 		} else if !kept[l.PeerName()] {
-			p.add(0, state.Edit{DeleteList: &change.DeleteList{Name: l.Name}})
+			p.add(0, change.Edit{DeleteList: &change.DeleteList{Name: l.Name}})
 		}
 	}
 	return kept, nil

@@ -13,8 +13,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -35,22 +37,22 @@ func (s routes) policyRoutes() {
 
 // tenantPolicy is all of a tenant's groups at one version.
 type tenantPolicy struct {
-	tenant   state.Tenant
+	tenant   model.Tenant
 	version  id.Version
 	settled  bool // all of the tenant's changes are enforced, and a wait for its version would wait for no VM
-	groups   []*state.Group
-	blocks   []*state.Block // those of the tenant's own set
+	groups   []*model.Group
+	blocks   []*model.Block // those of the tenant's own set
 	lists    []*model.AddressList
 	names    map[id.Group]string // of peers
-	calendar state.Calendar
+	calendar model.Calendar
 }
 
 func (s routes) readPolicy(ctx context.Context) (*tenantPolicy, error) {
-	isLong := func(st *state.State) bool {
+	isLong := func(st *store.View) bool {
 		t, _ := st.Tenant(frame.CallerOf(ctx).Tenant) // One that is missing has nothing.
 		return t.Usage.Groups+t.Usage.Blocks+model.CountEntries(st.Lists(t.ID)) > frame.LongList
 	}
-	found, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *state.State, c *frame.Caller) (*tenantPolicy, error) {
+	found, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *store.View, c *frame.Caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.Tenant)
 		if err := c.Expect(frame.ObjectCost*(t.Usage.Groups+t.Usage.Rules+t.Usage.Blocks)*3 + entryCost*model.CountEntries(st.Lists(t.ID))); err != nil { // as text, and as an answer
 			return nil, err
@@ -66,7 +68,7 @@ func (s routes) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 		for _, l := range p.lists {
 			p.names[l.ID] = l.PeerName()
 		}
-		for b := range st.Blocks(t.ID, state.BlockKey{}) {
+		for b := range st.Blocks(t.ID, model.BlockKey{}) {
 			if b.InPolicy() {
 				p.blocks = append(p.blocks, b)
 			}
@@ -123,7 +125,7 @@ func (s routes) makePlan(ctx context.Context, file *policyfile.File, coverOwnVMs
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{current: current, now: s.Backend.Present().Date(), change: state.Change{Tenant: frame.CallerOf(ctx).Tenant, IfPolicy: current.version, WholePolicy: true}}
+	p := &plan{current: current, now: s.Backend.Present().Date(), change: change.Change{Tenant: frame.CallerOf(ctx).Tenant, IfPolicy: current.version, WholePolicy: true}}
 	mayEditBlocks := len(frame.CallerOf(ctx).Token.Groups) == 0
 	return p, s.Labour(ctx, func() error { return cmp.Or(p.reach(file), p.reachBlocks(file, mayEditBlocks, coverOwnVMs)) })
 }
@@ -144,7 +146,7 @@ func (s routes) planPolicy(ctx context.Context, in *struct {
 	if len(p.change.Edits) > 0 {
 		p.change.IfPolicy = 0
 		tried, err = s.dryRun(ctx, &p.change)
-		if refusal, refused := errors.AsType[*state.Error](err); refused {
+		if refusal, refused := errors.AsType[*model.Error](err); refused {
 			return nil, p.locate(refusal)
 		}
 		if err != nil {
@@ -183,13 +185,13 @@ func (s routes) applyPolicy(ctx context.Context, in *struct {
 			return nil, frame.Fail(client.CodeStale, "If-Match", "the groups, rules, members, address lists or blocks have changed since that etag was read: export them again, and redo your edit")
 		}
 		p.change.IgnoreMembers = ifMatch == 0 && !p.restsOnBlocks // the plan rests on the groups alone
-		out, err := s.Commit(ctx, in.Waiting, &state.Command{Change: &p.change, Replans: true},
-			func(*state.Result) (frame.Goal, []client.EditResult) { return frame.Goal{Tenant: c.Tenant}, nil })
-		refusal, refused := errors.AsType[*state.Error](err)
+		out, err := s.Commit(ctx, in.Waiting, &apply.Command{Change: &p.change, Replans: true},
+			func(*model.Result) (frame.Goal, []client.EditResult) { return frame.Goal{Tenant: c.Tenant}, nil })
+		refusal, refused := errors.AsType[*model.Error](err)
 		switch {
 		case !refused:
 			return out, err
-		case refusal.Code != state.CodeVersionMismatch:
+		case refusal.Code != model.CodeVersionMismatch:
 			return nil, p.locate(refusal)
 		case time.Since(c.Began)-c.Queued > replanFor:
 			return nil, frame.Fail(client.CodeConflict, "", "other changes to the tenant keep overtaking this one, and nothing was applied: try again")
@@ -204,7 +206,7 @@ func (s routes) confirmPolicy(ctx context.Context, w frame.Waiting, p *tenantPol
 	if p.settled {
 		g := &frame.Goal{Tenant: c.Tenant, Version: p.version}
 		if c.Attempt != nil { // or an attempt that was held up could undo whatever comes next
-			result, err := s.Submit(ctx, &state.Command{Settle: &state.Settle{Version: p.version}})
+			result, err := s.Submit(ctx, &apply.Command{Settle: &apply.Settle{Version: p.version}})
 			if err != nil {
 				return nil, err
 			}
@@ -212,9 +214,9 @@ func (s routes) confirmPolicy(ctx context.Context, w frame.Waiting, p *tenantPol
 		}
 		return s.Resume(ctx, w, g)
 	}
-	nothing := state.Edit{UpdateGroup: &state.UpdateGroup{Group: state.GroupRef{Name: state.DefaultGroupName}}}
-	return s.Commit(ctx, w, &state.Command{Change: &state.Change{Tenant: c.Tenant, Edits: []state.Edit{nothing}}},
-		func(*state.Result) (frame.Goal, []client.EditResult) { return frame.Goal{Tenant: c.Tenant}, nil })
+	nothing := change.Edit{UpdateGroup: &change.UpdateGroup{Group: model.GroupRef{Name: model.DefaultGroupName}}}
+	return s.Commit(ctx, w, &apply.Command{Change: &change.Change{Tenant: c.Tenant, Edits: []change.Edit{nothing}}},
+		func(*model.Result) (frame.Goal, []client.EditResult) { return frame.Goal{Tenant: c.Tenant}, nil })
 }
 
 // atLine points an error at a line of the request's file. Zero is the file as a whole.

@@ -8,8 +8,9 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -24,10 +25,10 @@ const (
 
 // previewer words the outcome of a dry run.
 type previewer struct {
-	state   *state.State
+	state   *store.View
 	tenant  id.Tenant
-	changed map[id.Group]state.Diff[state.Group]
-	lists   []state.Diff[model.AddressList]
+	changed map[id.Group]model.Diff[model.Group]
+	lists   []model.Diff[model.AddressList]
 	steps   int
 }
 
@@ -40,15 +41,15 @@ type side struct {
 	quarantines, addresses []string
 }
 
-func newPreviewer(st *state.State, tenant id.Tenant, dry state.Preview) *previewer {
-	p := &previewer{state: st, tenant: tenant, lists: dry.Lists, changed: map[id.Group]state.Diff[state.Group]{}}
+func newPreviewer(st *store.View, tenant id.Tenant, dry apply.Preview) *previewer {
+	p := &previewer{state: st, tenant: tenant, lists: dry.Lists, changed: map[id.Group]model.Diff[model.Group]{}}
 	for _, d := range dry.Groups {
 		p.changed[cmp.Or(d.After, d.Before).ID] = d
 	}
 	return p
 }
 
-func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) client.Preview {
+func describePreview(st *store.View, tenant id.Tenant, dry apply.Preview) client.Preview {
 	p := newPreviewer(st, tenant, dry)
 	before, after := &side{previewer: p, only: []client.Effect{}}, &side{previewer: p, after: true, only: []client.Effect{}}
 	owner, _ := st.Tenant(tenant)
@@ -92,7 +93,7 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 	return out
 }
 
-func blockLines(cal state.Calendar, changes []state.BlockChange) (blocks, unblocks []string) {
+func blockLines(cal model.Calendar, changes []model.BlockChange) (blocks, unblocks []string) {
 	for _, b := range changes {
 		if b.After == nil || b.Before != nil && policy.Time(b.After.Until(cal)).Before(policy.Time(b.Before.Until(cal))) {
 			unblocks = append(unblocks, ruletext.FormatBlock(view.Block(cal, b.Before)))
@@ -105,7 +106,7 @@ func blockLines(cal state.Calendar, changes []state.BlockChange) (blocks, unbloc
 }
 
 // replaced words, as they now are, the rules and blocks that stay with another end or description.
-func (p *previewer) replaced(dry state.Preview) (lines []string) {
+func (p *previewer) replaced(dry apply.Preview) (lines []string) {
 	add := func(line, description string) {
 		if description != "" {
 			line += " # " + description
@@ -135,17 +136,17 @@ func (s *side) full() bool {
 	return max(len(s.only), len(s.quarantines), len(s.addresses)) > previewLines || s.steps > previewSteps
 }
 
-func (p *previewer) group(key id.Group, after bool) *state.Group {
+func (p *previewer) group(key id.Group, after bool) *model.Group {
 	if d, changes := p.changed[key]; changes && after {
 		return d.After
 	}
-	return p.state.Group(p.tenant, state.GroupRef{ID: key})
+	return p.state.Group(p.tenant, model.GroupRef{ID: key})
 }
 
 // spec gives a peer the same name on both sides, so that a rename opens and closes nothing.
-func (p *previewer) spec(g *state.Group, r policy.Rule) state.RuleSpec {
+func (p *previewer) spec(g *model.Group, r policy.Rule) model.RuleSpec {
 	p.steps += readingSteps
-	spec := state.RuleSpec{Rule: r, Term: state.Term{Expires: p.state.Calendar().Until(g.Expires(r))}}
+	spec := model.RuleSpec{Rule: r, Term: model.Term{Expires: p.state.Calendar().Until(g.Expires(r))}}
 	if r.Peer != 0 {
 		spec.PeerName = p.peerName(r.Peer)
 	}
@@ -159,10 +160,10 @@ func (p *previewer) peerName(peer id.Group) string {
 	if l := p.state.FindList(peer); l != nil {
 		return l.PeerName()
 	}
-	return p.lists[slices.IndexFunc(p.lists, func(d state.Diff[model.AddressList]) bool { return d.Either().ID == peer })].After.PeerName()
+	return p.lists[slices.IndexFunc(p.lists, func(d model.Diff[model.AddressList]) bool { return d.Either().ID == peer })].After.PeerName()
 }
 
-func (p *previewer) specs(g *state.Group) (specs []state.RuleSpec) {
+func (p *previewer) specs(g *model.Group) (specs []model.RuleSpec) {
 	if g == nil {
 		return nil
 	}
@@ -173,7 +174,7 @@ func (p *previewer) specs(g *state.Group) (specs []state.RuleSpec) {
 }
 
 // addBeyond notes what a group allows and some other rules do not.
-func (s *side) addBeyond(g *state.Group, others []state.RuleSpec, vm string) {
+func (s *side) addBeyond(g *model.Group, others []model.RuleSpec, vm string) {
 	s.steps += (len(g.Rules) + readingSteps) * len(others)
 	if s.full() {
 		return
@@ -185,14 +186,14 @@ func (s *side) addBeyond(g *state.Group, others []state.RuleSpec, vm string) {
 }
 
 // compareGroup takes a group as it is on this side, and on the other.
-func (s *side) compareGroup(here, there *state.Group) {
+func (s *side) compareGroup(here, there *model.Group) {
 	if here != nil && !s.full() {
 		s.addBeyond(here, s.specs(there), "")
 	}
 }
 
 // addAllRules is for the only side on which the whole tenant is out of quarantine. It takes any new groups from diffs.
-func (s *side) addAllRules(diffs []state.Diff[state.Group]) {
+func (s *side) addAllRules(diffs []model.Diff[model.Group]) {
 	for _, g := range s.state.Groups(s.tenant, "", math.MaxInt).Items {
 		s.compareGroup(s.group(g.ID, s.after), nil)
 	}
@@ -204,12 +205,12 @@ func (s *side) addAllRules(diffs []state.Diff[state.Group]) {
 }
 
 // compareVM notes what follows from the memberships that a VM has in force only on this side.
-func (s *side) compareVM(here, there *state.VM, other *side) {
-	there = cmp.Or(there, &state.VM{})
+func (s *side) compareVM(here, there *model.VM, other *side) {
+	there = cmp.Or(there, &model.VM{})
 	if here == nil || s.full() || slices.Equal(here.GroupsInForce(), there.GroupsInForce()) {
 		return
 	}
-	var allowedThere []state.RuleSpec
+	var allowedThere []model.RuleSpec
 	for _, key := range there.GroupsInForce() {
 		allowedThere = append(allowedThere, s.specs(s.group(key, other.after))...)
 	}
@@ -222,11 +223,11 @@ func (s *side) compareVM(here, there *state.VM, other *side) {
 }
 
 // compareExposure notes the floating address and the quarantines that a VM has only on this side.
-func (s *side) compareExposure(here, there *state.VM) {
+func (s *side) compareExposure(here, there *model.VM) {
 	if here == nil {
 		return
 	}
-	there = cmp.Or(there, &state.VM{})
+	there = cmp.Or(there, &model.VM{})
 	if here.Floating != 0 && here.Floating != there.Floating {
 		s.addresses = append(s.addresses, here.Floating.String()+" to VM "+here.Name)
 	}
@@ -234,7 +235,7 @@ func (s *side) compareExposure(here, there *state.VM) {
 }
 
 // compareQuarantines takes those of a VM, or with nil those of the whole tenant.
-func (s *side) compareQuarantines(of *state.VM, here, there []state.Quarantine) {
+func (s *side) compareQuarantines(of *model.VM, here, there []model.Quarantine) {
 	for _, q := range here {
 		if slices.ContainsFunc(there, q.SameKind) {
 			continue

@@ -8,8 +8,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -20,7 +21,7 @@ const namedAddresses = 20
 const triedEntryCost = 192
 
 // entriesTried counts those of the lists that a change edits, before and after. No tenant has more than its quota on either side.
-func entriesTried(st *state.State, change *state.Change) (n int) {
+func entriesTried(st *store.View, change *change.Change) (n int) {
 	for _, e := range change.Edits {
 		if e.PutList != nil {
 			n += e.PutList.Entries.Len() + st.List(change.Tenant, e.PutList.Name).EntriesOrNone().Len()
@@ -32,7 +33,7 @@ func entriesTried(st *state.State, change *state.Change) (n int) {
 }
 
 // listLines says what becomes of each address list, whether or not any rule names it.
-func listLines(diffs []state.Diff[model.AddressList]) (lines []string) {
+func listLines(diffs []model.Diff[model.AddressList]) (lines []string) {
 	for _, c := range model.ChangesOfLists(diffs) {
 		verb := "change"
 		if c.Created {

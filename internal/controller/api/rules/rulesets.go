@@ -7,7 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // InRuleSet is the input of the routes about one rule set.
@@ -36,7 +36,7 @@ func (s routes) ruleSetRoutes() {
 }
 
 // describeRuleSets takes the rules that describeGroup has made, so that a rule's id is worked out once however many sets hold it.
-func describeRuleSets(cal state.Calendar, g *state.Group, described []client.Rule) (sets []client.RuleSet) {
+func describeRuleSets(cal model.Calendar, g *model.Group, described []client.Rule) (sets []client.RuleSet) {
 	if !g.HasNamedSets() {
 		return nil
 	}

@@ -6,15 +6,17 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 func TestAWitnessThatIsAwaitedAtItsOldAddressIsNotCalledAbsent(t *testing.T) {
 	st := state.New()
-	operator := st.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	host := st.Apply(&state.Command{Actor: operator, EnrolHost: &state.EnrolHost{Name: "moved", Capacity: state.DefaultSize()}}).Host
-	st.Apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
+	operator := st.Apply(&apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	host := st.Apply(&apply.Command{Actor: operator, EnrolHost: &apply.EnrolHost{Name: "moved", Capacity: model.DefaultSize()}}).Host
+	st.Apply(&apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
 	problems := hostProblems(st.View, rollout.Overview{Hosts: []rollout.HostStatus{{Host: host, State: rollout.HostLeased, Awaited: true}}})
 	says := func(text string) bool {
 		return slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, text) })

@@ -16,7 +16,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/api/vms"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -33,7 +34,7 @@ func (s routes) metricsRoutes() {
 	s.Metrics.Withheld.MustRegister(fleetGauges{Server: s.Server, withheld: true})
 	frame.Route(s.Server, frame.Op("get-latency", "GET /v1/latency", frame.Operators, "Time to enforced, second by second, of the writes that this controller served"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.Latency], error) {
-			if err := s.Read(ctx, func(*state.State) error { return nil }); err != nil { // the token may have been revoked
+			if err := s.Read(ctx, func(*store.View) error { return nil }); err != nil { // the token may have been revoked
 				return nil, err
 			}
 			return &frame.Reply[client.Latency]{Body: s.Metrics.Recent.Latency(time.Now())}, nil
@@ -47,7 +48,7 @@ func (s routes) scrape(ctx context.Context, _ *struct{}) (*huma.StreamResponse, 
 	if !frame.CallerOf(ctx).IsLocal() {
 		check, cancel := context.WithTimeout(ctx, scrapePatience)
 		defer cancel()
-		switch err := s.Read(check, func(*state.State) error { return nil }); {
+		switch err := s.Read(check, func(*store.View) error { return nil }); {
 		case client.CodeOf(err) == client.CodeUnavailable:
 			registry = s.Metrics.Withheld
 		case err != nil:
@@ -87,13 +88,13 @@ func (g ownGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("commit_wait_seconds", "How long this controller has waited for any write to commit. A scrape makes one if none has lately.", g.Backend.Consensus().CommitWait().Seconds(), nil)
 
 	var version float64
-	g.Backend.Peek(func(st *state.State) { version = float64(st.Ledger().Version()) })
+	g.Backend.Peek(func(st *store.View) { version = float64(st.Ledger().Version()) })
 	gauge("version", "The newest version that this controller has applied.", version, nil)
 	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.Writes.Waiting()), nil)
 	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.Reads.Waiting()+g.LongReads.Waiting()+g.Files.Waiting()), nil)
 	gaps, size := g.Opts.History.Status()
 	gauge("history_bytes", "The size of this controller's history on disk.", float64(size), nil)
-	g.Backend.Peek(func(st *state.State) {
+	g.Backend.Peek(func(st *store.View) {
 		gaps = slices.DeleteFunc(gaps, func(gap history.Gap) bool { return gap.After == 0 || gap.Undone(st.Ledger()) })
 	})
 	gauge("history_gaps", "Ranges of versions that its history lacks, but for its start and those that a restore undid.", float64(len(gaps)), nil)
@@ -135,8 +136,8 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("oldest_rollout_seconds", "The age of the oldest change that is not yet enforced.", oldest.Seconds(), nil)
 	flag("witnesses_answer", "Whether enough witnesses are in touch for a dead host to be waited out.", len(overview.SilentWitnesses) == 0)
 
-	var counts state.Counts
-	g.Backend.Peek(func(st *state.State) { counts = st.Counts() })
+	var counts model.Counts
+	g.Backend.Peek(func(st *store.View) { counts = st.Counts() })
 	gauge("hosts_slow", "Hosts that have been late with changes for over a minute, and get no new VM.", float64(counts.SlowHosts), nil)
 	gauge("tenants", "Tenants.", float64(counts.Tenants), nil)
 	gauge("vms", "VMs.", float64(counts.VMs), nil)
@@ -151,7 +152,7 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	cluster := g.Backend.Consensus().Status()
-	g.Backend.Peek(func(st *state.State) {
+	g.Backend.Peek(func(st *store.View) {
 		fleet.ZoneGauges(fleet.DescribeZones(st, overview, view.Controllers(st, cluster)), gauge)
 		slowHostGauges(st, gauge)
 		vms.SnapshotGauges(st, overview, gauge)

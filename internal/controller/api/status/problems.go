@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/release"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -22,7 +22,7 @@ const slowRollout = time.Second
 // HaltRemedy is what the operator must do about a controller whose state is not the cluster's.
 const HaltRemedy = `restart no other controller, and follow "A controller has halted" in log.md`
 
-func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum, commits bool) (problems []string) {
+func controllerProblems(st *store.View, cluster consensus.Status, rollCall []consensus.Peer, quorum, commits bool) (problems []string) {
 	if !quorum {
 		problems = append(problems, fmt.Sprintf("controller %s has no quorum: it can change nothing, and cannot tell how the hosts are", view.ControllerName(st, cluster.ID)))
 	} else if !commits {
@@ -56,7 +56,7 @@ func controllerProblems(st *state.State, cluster consensus.Status, rollCall []co
 }
 
 // differenceProblems names the differences that no majority has settled by a halt.
-func differenceProblems(st *state.State, self consensus.NodeID, differing []consensus.NodeID, rollCall []consensus.Peer) (problems []string) {
+func differenceProblems(st *store.View, self consensus.NodeID, differing []consensus.NodeID, rollCall []consensus.Peer) (problems []string) {
 	works := func(member consensus.NodeID) bool {
 		return slices.ContainsFunc(rollCall, func(p consensus.Peer) bool { return p.ID == member && p.Reachable && p.Halted == "" })
 	}
@@ -70,7 +70,7 @@ func differenceProblems(st *state.State, self consensus.NodeID, differing []cons
 }
 
 // linkProblems names the links that are down between controllers which the roll call has reached. It names any other itself.
-func linkProblems(st *state.State, links []consensus.Links, rollCall []consensus.Peer) (problems []string) {
+func linkProblems(st *store.View, links []consensus.Links, rollCall []consensus.Peer) (problems []string) {
 	reached := func(member consensus.NodeID) bool {
 		return slices.ContainsFunc(rollCall, func(p consensus.Peer) bool { return p.ID == member && p.Reachable })
 	}
@@ -91,7 +91,7 @@ func linkProblems(st *state.State, links []consensus.Links, rollCall []consensus
 	return problems
 }
 
-func hostProblems(st *state.State, overview rollout.Overview) (problems []string) {
+func hostProblems(st *store.View, overview rollout.Overview) (problems []string) {
 	named := func(has func(rollout.HostStatus) bool) string {
 		var names []string
 		for _, h := range overview.Hosts {
@@ -190,7 +190,7 @@ func hostProblems(st *state.State, overview rollout.Overview) (problems []string
 const certificateWarning = 60 * 24 * time.Hour
 
 // certificateProblems matter although such a host keeps its lease, since it cannot join again after a reboot.
-func certificateProblems(st *state.State, overview rollout.Overview, now time.Time) (problems []string) {
+func certificateProblems(st *store.View, overview rollout.Overview, now time.Time) (problems []string) {
 	var expired, expiring []string
 	for _, status := range overview.Hosts {
 		h, _ := st.Host(status.Host)
@@ -214,7 +214,7 @@ func certificateProblems(st *state.State, overview rollout.Overview, now time.Ti
 }
 
 // downVMProblems names the VMs that should run on hosts that are declared off. Without any, such a host is no problem.
-func downVMProblems(st *state.State, overview rollout.Overview) (problems []string) {
+func downVMProblems(st *store.View, overview rollout.Overview) (problems []string) {
 	others := 0
 	for _, status := range overview.Hosts {
 		if status.State != rollout.HostOff {

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
@@ -33,7 +34,7 @@ func TestStatusNamesOnlyTheControllersAtFault(t *testing.T) {
 }
 
 func TestAHistoryThatCannotBeAskedIsAProblemOnlyOfAControllerThatCouldAnswer(t *testing.T) {
-	silent := []trail.HistoryStanding{{Of: &state.Controller{Node: 2, Name: "c2"}, Err: context.DeadlineExceeded}}
+	silent := []trail.HistoryStanding{{Of: &model.Controller{Node: 2, Name: "c2"}, Err: context.DeadlineExceeded}}
 	for its, problems := range map[string]int{release.Number: 1, "0.3.0": 0, "": 0} {
 		if got := trail.HistoryProblems(silent, []consensus.Peer{{ID: 2, Reachable: its != "", Release: its}}); len(got) != problems {
 			t.Errorf("with release %q: %q", its, got)

@@ -7,13 +7,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // namedInMetrics is the most slow hosts that have series of their own.
 const namedInMetrics = 100
 
-func slowHostProblems(st *state.State) (problems []string) {
+func slowHostProblems(st *store.View) (problems []string) {
 	slow := st.SlowHosts()
 	for _, found := range slow[:min(len(slow), view.NamedInProblem)] {
 		h, _ := st.Host(found.Host)
@@ -26,7 +26,7 @@ func slowHostProblems(st *state.State) (problems []string) {
 	return problems
 }
 
-func slowHostGauges(st *state.State, gauge view.GaugeFunc) {
+func slowHostGauges(st *store.View, gauge view.GaugeFunc) {
 	slow := st.SlowHosts()
 	for _, found := range slow[:min(len(slow), namedInMetrics)] {
 		h, _ := st.Host(found.Host)

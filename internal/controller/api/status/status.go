@@ -18,7 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/api/vms"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -38,7 +38,7 @@ func (s routes) statusRoutes() {
 
 func (s routes) ready(ctx context.Context, _ *struct{}) (*struct{}, error) {
 	var begun bool
-	switch err := s.ReadFresh(ctx, func(st *state.State) { begun = st.Ledger().Epoch() != 0 }); {
+	switch err := s.ReadFresh(ctx, func(st *store.View) { begun = st.Ledger().Epoch() != 0 }); {
 	case err != nil:
 		return nil, err
 	case !begun:
@@ -55,7 +55,7 @@ const checkGap = 200 * time.Millisecond
 func (s routes) status(ctx context.Context, _ *struct{}) (*frame.Reply[client.Status], error) {
 	check := s.checks.Join()
 	// Status matters most when there is no quorum, so then it goes on with a token that it cannot check.
-	unchecked := s.Read(ctx, func(*state.State) error { return nil })
+	unchecked := s.Read(ctx, func(*store.View) error { return nil })
 	if unchecked != nil && client.CodeOf(unchecked) != client.CodeUnavailable {
 		return nil, unchecked
 	}
@@ -91,7 +91,7 @@ func (s routes) checkCluster() client.Status {
 		othersLinks <- s.Backend.Consensus().OthersLinks(ctx)
 	}()
 	askHistories := trail.SightHistories(ctx, s.Server, answerBy)
-	err := s.ReadFresh(ctx, func(*state.State) {})
+	err := s.ReadFresh(ctx, func(*store.View) {})
 	if err == nil {
 		err = fleet.AwaitFleet(ctx, s.Server, timing.Renew) // or a replica that has just come back would blame the hosts that it has yet to hear of
 	}
@@ -101,7 +101,7 @@ func (s routes) checkCluster() client.Status {
 		out.Problems = slices.Concat(out.Problems, trail.HistoryProblems(askHistories(rollCalled), rollCalled), ofUsage)
 	}
 	links := <-othersLinks
-	s.Backend.Peek(func(st *state.State) { out.Problems = append(out.Problems, linkProblems(st, links, rollCalled)...) })
+	s.Backend.Peek(func(st *store.View) { out.Problems = append(out.Problems, linkProblems(st, links, rollCalled)...) })
 	out.Healthy = len(out.Problems) == 0
 	if out.Healthy {
 		out.Problems = []string{}
@@ -120,14 +120,14 @@ func (s routes) describeCluster(quorum, commits bool, rollCall []consensus.Peer)
 	for _, r := range overview.Rollouts {
 		one := client.Rollout{Name: "the fleet", Version: client.Version(r.Version), AgeMS: r.Age.Milliseconds(), Pending: r.Pending, Progress: s.Progress(r.Progress, true)}
 		if r.Tenant != id.Fleet {
-			s.Backend.Peek(func(st *state.State) {
+			s.Backend.Peek(func(st *store.View) {
 				t, _ := st.Tenant(r.Tenant)
 				one.Tenant, one.Name = client.TenantID(r.Tenant.String()), cmp.Or(t.Name, r.Tenant.String())
 			})
 		}
 		out.Rollouts = append(out.Rollouts, one)
 	}
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		counts := st.Counts()
 		out.Epoch, out.Version = frame.EpochOf(st), client.Version(st.Ledger().Version())
 		out.Tenants, out.VMs, out.FailedVMs = counts.Tenants, counts.VMs, counts.VMsCrashed+counts.VMsFailed
@@ -150,7 +150,7 @@ func (s routes) describeCluster(quorum, commits bool, rollCall []consensus.Peer)
 }
 
 // countHosts fills in what a status says of the hosts.
-func countHosts(out *client.Status, st *state.State, overview rollout.Overview) {
+func countHosts(out *client.Status, st *store.View, overview rollout.Overview) {
 	out.Hosts, out.HostReleases, out.KeptDisks, out.Witnesses = map[client.Lease]int{}, map[string]int{}, map[string]int{}, []string{}
 	for _, h := range overview.Hosts {
 		record, _ := st.Host(h.Host)
@@ -173,7 +173,7 @@ func countHosts(out *client.Status, st *state.State, overview rollout.Overview) 
 func (s routes) digest(ctx context.Context, in *struct {
 	AtLeast uint64 `query:"at_least" doc:"Refuse unless this version has been committed."`
 }) (*frame.Reply[client.Digest], error) {
-	err := s.Read(ctx, func(st *state.State) error {
+	err := s.Read(ctx, func(st *store.View) error {
 		if uint64(st.Ledger().Version()) < in.AtLeast {
 			return frame.Missing("version", strconv.FormatUint(in.AtLeast, 10))
 		}

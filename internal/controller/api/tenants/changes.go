@@ -7,7 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -30,11 +31,11 @@ func (s routes) changeRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			return edits.Change(ctx, s.Server, in.Waiting, &state.Change{IfPolicy: version}, in.Body.Edits, edits.Condition{}, edits.InEdits)
+			return edits.Change(ctx, s.Server, in.Waiting, &change.Change{IfPolicy: version}, in.Body.Edits, edits.Condition{}, edits.InEdits)
 		})
 	frame.Route(s.Server, frame.Op("get-enforcement", "GET "+frame.TenantPath+"/enforcement", frame.Members, "Say up to which version the tenant's changes are enforced"),
 		func(ctx context.Context, _ *frame.InTenant) (*frame.Reply[client.Enforcement], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Enforcement, error) {
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Enforcement, error) {
 				return client.Enforcement{Committed: client.Version(st.Ledger().Version()), Enforced: client.Version(st.EnforcedUpTo(c.Tenant)), Now: s.Date()}, nil
 			})
 		})
@@ -51,8 +52,8 @@ func (s routes) changeRoutes() {
 func (s routes) waitFor(ctx context.Context, in *Resuming) (*frame.Reply[client.Change], error) {
 	c := frame.CallerOf(ctx)
 	g := &frame.Goal{Tenant: c.Tenant, Version: id.Version(in.Version), OfVMs: true}
-	var read *state.State
-	err := s.Read(ctx, func(st *state.State) error {
+	var read *store.View
+	err := s.Read(ctx, func(st *store.View) error {
 		if in.Epoch != "" && client.Epoch(fold.Text(in.Epoch)) != frame.EpochOf(st) || st.Ledger().Undone(g.Version) {
 			return frame.Fail(client.CodeConflict, "epoch", "the cluster has been restored from a backup since that change: read the tenant, and make the change again if it is missing")
 		}

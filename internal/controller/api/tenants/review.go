@@ -9,7 +9,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // OfKind is the input that the routes of a review share.
@@ -29,17 +31,17 @@ func (s routes) listUnreviewed(ctx context.Context, in *struct {
 	suspended := func(key fmt.Stringer, name string) client.Unreviewed {
 		return client.Unreviewed{Kind: in.Kind, ID: key.String(), Name: name, Suspended: true}
 	}
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Unreviewed], error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Unreviewed], error) {
 		switch in.Kind {
 		case client.ReviewTenants:
-			return frame.Page(c, st, st.SuspendedTenants(in.Last, in.Limit), func(t state.Tenant) client.Unreviewed { return suspended(t.ID, t.Name) }), nil
+			return frame.Page(c, st, st.SuspendedTenants(in.Last, in.Limit), func(t model.Tenant) client.Unreviewed { return suspended(t.ID, t.Name) }), nil
 		case client.ReviewNetworks:
-			found, err := frame.PageOf(st.SuspendedNetworks(), &in.Paged, func(n state.OutsideNetwork) string { return n.Prefix.String() })
-			return frame.Page(c, st, found, func(n state.OutsideNetwork) client.Unreviewed { return suspended(n.Prefix, "") }), err
+			found, err := frame.PageOf(st.SuspendedNetworks(), &in.Paged, func(n model.OutsideNetwork) string { return n.Prefix.String() })
+			return frame.Page(c, st, found, func(n model.OutsideNetwork) client.Unreviewed { return suspended(n.Prefix, "") }), err
 		case client.ReviewHosts:
-			return frame.Page(c, st, st.SuspendedHosts(in.Last, in.Limit), func(h state.Host) client.Unreviewed { return suspended(h.ID, h.Name) }), nil
+			return frame.Page(c, st, st.SuspendedHosts(in.Last, in.Limit), func(h model.Host) client.Unreviewed { return suspended(h.ID, h.Name) }), nil
 		default:
-			return frame.Page(c, st, st.UnreviewedTokens(in.Last, in.Limit), func(t *state.Token) client.Unreviewed {
+			return frame.Page(c, st, st.UnreviewedTokens(in.Last, in.Limit), func(t *model.Token) client.Unreviewed {
 				return client.Unreviewed{Kind: in.Kind, ID: t.ID.String(), Name: t.Name, Suspended: t.Suspended, Token: new(describeToken(st, t))}
 			}), nil
 		}
@@ -51,11 +53,11 @@ func (s routes) resumeReviewed(ctx context.Context, in *struct {
 	frame.Keyed
 	Body client.Resume
 }) (*frame.Reply[client.Change], error) {
-	if n := len(in.Body.IDs); n == 0 || n > state.MaxResumed {
-		return nil, frame.Fail(client.CodeInvalid, "ids", "name from 1 to %d things to resume", state.MaxResumed)
+	if n := len(in.Body.IDs); n == 0 || n > model.MaxResumed {
+		return nil, frame.Fail(client.CodeInvalid, "ids", "name from 1 to %d things to resume", model.MaxResumed)
 	}
-	c, resume := frame.CallerOf(ctx), new(state.Resume)
-	err := s.Read(ctx, func(st *state.State) error {
+	c, resume := frame.CallerOf(ctx), new(apply.Resume)
+	err := s.Read(ctx, func(st *store.View) error {
 		for _, ref := range in.Body.IDs {
 			if err := addResumed(c, st, resume, in.Kind, ref); err != nil {
 				return err
@@ -66,11 +68,11 @@ func (s routes) resumeReviewed(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Submit(ctx, &state.Command{Resume: resume})
+	result, err := s.Submit(ctx, &apply.Command{Resume: resume})
 	return &frame.Reply[client.Change]{Body: client.Change{Version: client.Version(result.Version), Epoch: frame.FormatEpoch(c.Epoch), Stage: client.Committed}}, err
 }
 
-func addResumed(c *frame.Caller, st *state.State, resume *state.Resume, kind client.ReviewKind, ref string) error {
+func addResumed(c *frame.Caller, st *store.View, resume *apply.Resume, kind client.ReviewKind, ref string) error {
 	switch kind {
 	case client.ReviewTenants:
 		t, found := c.FindTenant(st, ref)
@@ -101,7 +103,7 @@ func addResumed(c *frame.Caller, st *state.State, resume *state.Resume, kind cli
 }
 
 // ReviewProblems says what is suspended. Tokens whose maker is unknown still work, so they are only counted in the status.
-func ReviewProblems(u state.Unreviewed) []string {
+func ReviewProblems(u model.Unreviewed) []string {
 	var counts []string
 	for i, n := range [...]int{u.Tokens, u.Networks, u.Tenants, u.Hosts} {
 		if n > 0 {

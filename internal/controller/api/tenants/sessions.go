@@ -6,7 +6,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 )
 
 // newSecret is the input of a route that is told the hash of a secret which its caller has made.
@@ -29,8 +29,8 @@ func mayMakeSecrets(c *frame.Caller) error {
 }
 
 func (s routes) sessionRoutes() {
-	step := func(ctx context.Context, step state.SessionStep) (*struct{}, error) {
-		_, err := s.Submit(ctx, &state.Command{SessionStep: &step})
+	step := func(ctx context.Context, step apply.SessionStep) (*struct{}, error) {
+		_, err := s.Submit(ctx, &apply.Command{SessionStep: &step})
 		return nil, err
 	}
 	frame.Route(s.Server, frame.Op("create-sign-in-link", "POST /v1/sign-in-links", frame.Members, "Let a secret begin one session of the caller's token, within two minutes"),
@@ -42,7 +42,7 @@ func (s routes) sessionRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			return step(ctx, state.SessionStep{Link: link})
+			return step(ctx, apply.SessionStep{Link: link})
 		})
 	frame.Route(s.Server, frame.Op("sign-in", "POST /v1/session", frame.SigningIn, "Trade a sign-in link's secret, sent as the token, for one that acts as the link's maker for 12 hours"),
 		func(ctx context.Context, in *newSecret) (*struct{}, error) {
@@ -50,10 +50,10 @@ func (s routes) sessionRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			return step(ctx, state.SessionStep{Link: frame.CallerOf(ctx).Hash, Hash: hash})
+			return step(ctx, apply.SessionStep{Link: frame.CallerOf(ctx).Hash, Hash: hash})
 		})
 	frame.Route(s.Server, frame.Op("sign-out", "DELETE /v1/session", frame.Members, "End the caller's session"),
 		func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-			return step(ctx, state.SessionStep{Hash: frame.CallerOf(ctx).Hash})
+			return step(ctx, apply.SessionStep{Hash: frame.CallerOf(ctx).Hash})
 		})
 }

@@ -9,8 +9,9 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -18,13 +19,13 @@ import (
 func (s routes) tenantRoutes() {
 	frame.Route(s.Server, frame.Op("list-tenants", "GET /v1/tenants", frame.Operators, "List tenants"),
 		func(ctx context.Context, in *frame.OrderedList) (*frame.Reply[client.Page[client.Tenant]], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Tenant], error) {
-				return frame.Page(c, st, in.Lists(st).Tenants(in.Last, in.Limit), func(t state.Tenant) client.Tenant { return describeTenant(st, t) }), nil
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Tenant], error) {
+				return frame.Page(c, st, in.Lists(st).Tenants(in.Last, in.Limit), func(t model.Tenant) client.Tenant { return describeTenant(st, t) }), nil
 			})
 		})
 	frame.Route(s.Server, frame.Op("get-tenant", "GET "+frame.TenantPath, frame.Members, "Read a tenant, with its quota and usage"),
 		func(ctx context.Context, _ *frame.InTenant) (*frame.Reply[client.Tenant], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Tenant, error) {
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Tenant, error) {
 				t, _ := st.Tenant(c.Tenant)
 				return describeTenant(st, t), nil
 			})
@@ -40,9 +41,9 @@ func (s routes) tenantRoutes() {
 			IfEmpty bool `query:"if_empty" deprecated:"true" doc:"This is the default."`
 		}) (*frame.Reply[client.Change], error) {
 			tenant := frame.CallerOf(ctx).Tenant
-			out, err := s.Commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty || !in.WithVMs}},
-				func(*state.Result) (frame.Goal, []client.EditResult) { return frame.Goal{Tenant: tenant}, nil })
-			if e, ok := errors.AsType[*state.Error](err); ok && e.Code == state.CodeInUse {
+			out, err := s.Commit(ctx, in.Waiting, &apply.Command{DeleteTenant: &apply.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty || !in.WithVMs}},
+				func(*model.Result) (frame.Goal, []client.EditResult) { return frame.Goal{Tenant: tenant}, nil })
+			if e, ok := errors.AsType[*model.Error](err); ok && e.Code == model.CodeInUse {
 				return nil, frame.Fail(client.CodeInUse, e.Field, "%s: to delete its VMs, their disks and its snapshots too, set with_vms", e.Message)
 			}
 			if out != nil {
@@ -59,11 +60,11 @@ func (s routes) createTenant(ctx context.Context, in *struct {
 	if fold.Text(in.Body.Name) == string(client.Self) {
 		return nil, frame.Fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
 	}
-	quotas := patchOf(in.Body.Quota).Over(state.DefaultQuotas())
+	quotas := patchOf(in.Body.Quota).Over(model.DefaultQuotas())
 	quotas.DiskMiB, quotas.Blocks = in.Body.Quota.DiskMiB, in.Body.Quota.Blocks
 	quotas.Snapshots, quotas.SnapshotMiB = in.Body.Quota.Snapshots, in.Body.Quota.SnapshotMiB
 	quotas.Lists, quotas.ListEntries = in.Body.Quota.AddressLists, in.Body.Quota.ListEntries
-	result, err := s.Submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
+	result, err := s.Submit(ctx, &apply.Command{CreateTenant: &apply.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func (s routes) setQuota(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: frame.CallerOf(ctx).Tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
+	result, err := s.Submit(ctx, &apply.Command{SetQuotas: &apply.SetQuotas{Tenant: frame.CallerOf(ctx).Tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
 		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks,
 		PatchLists: in.Body.AddressLists, PatchListEntries: in.Body.ListEntries, IfStill: read}})
 	if err != nil {
@@ -90,31 +91,31 @@ func (s routes) setQuota(ctx context.Context, in *struct {
 }
 
 // quotaTag stands in for a version, which quotas do not have.
-func quotaTag(q state.Quotas) id.Version {
+func quotaTag(q model.Quotas) id.Version {
 	sum := sha256.Sum256([]byte(q.String()))
 	return id.Version(binary.BigEndian.Uint64(sum[:]))
 }
 
 // quotasTagged returns the tenant's quotas if they have that etag, so that the log can hold the change to them. With no etag it returns nil.
-func (s routes) quotasTagged(ctx context.Context, ifMatch string) (*state.Quotas, error) {
+func (s routes) quotasTagged(ctx context.Context, ifMatch string) (*model.Quotas, error) {
 	tag, err := view.ParseETag(ifMatch)
 	if tag == 0 {
 		return nil, err
 	}
-	var t state.Tenant
-	err = s.Read(ctx, func(st *state.State) error {
+	var t model.Tenant
+	err = s.Read(ctx, func(st *store.View) error {
 		t, _ = st.Tenant(frame.CallerOf(ctx).Tenant) // The log refuses one that is missing.
 		return nil
 	})
 	if err == nil && t.ID != 0 && quotaTag(t.Quotas) != tag {
-		return nil, frame.FromState(state.QuotasChanged())
+		return nil, frame.FromState(model.QuotasChanged())
 	}
 	return &t.Quotas, err
 }
 
 func (s routes) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version id.Version) (*frame.Reply[client.Tenant], error) {
 	var out *frame.Reply[client.Tenant]
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		if t, ok := st.Tenant(tenant); ok {
 			out = &frame.Reply[client.Tenant]{Body: describeTenant(st, t)}
 		}
@@ -125,14 +126,14 @@ func (s routes) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version 
 	return out, nil
 }
 
-func patchOf(q client.Quota) *state.QuotaPatch {
-	return &state.QuotaPatch{
+func patchOf(q client.Quota) *apply.QuotaPatch {
+	return &apply.QuotaPatch{
 		VMs: q.VMs, CPUs: q.CPUs, MemoryMiB: q.MemoryMiB, Groups: q.Groups, Rules: q.Rules, RulesPerGroup: q.RulesPerGroup,
 		GroupsPerVM: q.GroupsPerVM, MembersPerGroup: q.MembersPerGroup, Floating: q.Floating, TextMiB: q.TextMiB,
 	}
 }
 
-func describeTenant(st *state.State, t state.Tenant) client.Tenant {
+func describeTenant(st *store.View, t model.Tenant) client.Tenant {
 	q, u := &t.Quotas, t.Usage
 	return client.Tenant{
 		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: st.Calendar().Date(t.Created).Time(), Quarantines: view.PresentQuarantines(st, t.ID, nil),

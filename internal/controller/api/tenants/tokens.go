@@ -11,7 +11,9 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -25,8 +27,8 @@ const (
 
 func (s routes) tokenRoutes() {
 	list := func(ctx context.Context, in *frame.Paged) (*frame.Reply[client.Page[client.Token]], error) {
-		return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Token], error) {
-			return frame.Page(c, st, st.Tokens(c.Tenant, in.Last, in.Limit), func(t *state.Token) client.Token { return describeToken(st, t) }), nil
+		return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Token], error) {
+			return frame.Page(c, st, st.Tokens(c.Tenant, in.Last, in.Limit), func(t *model.Token) client.Token { return describeToken(st, t) }), nil
 		})
 	}
 	frame.Route(s.Server, frame.Op("list-tokens", "GET /v1/tokens", frame.Operators, "List the operator and join tokens"), list)
@@ -39,7 +41,7 @@ func (s routes) tokenRoutes() {
 		})
 	frame.Route(s.Server, frame.Op("who-am-i", "GET /v1/whoami", frame.Members, "Describe the caller's token"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.Token], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Token, error) { return describeToken(st, c.Token), nil })
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Token, error) { return describeToken(st, c.Token), nil })
 		})
 	frame.Route(s.Server, frame.Op("create-token", "POST /v1/tokens", frame.Members, "Create a token; a tenant can create only its own"), s.createToken)
 	frame.Route(s.Server, frame.Op("revoke-token", "DELETE /v1/tokens/{token}", frame.Members, "Revoke a token, and the tokens that it made"), s.revokeToken)
@@ -54,16 +56,16 @@ func (s routes) revokeToken(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	revoke := &state.RevokeToken{Token: token, Children: state.RevokeChildren}
+	revoke := &apply.RevokeToken{Token: token, Children: model.RevokeChildren}
 	if in.KeepChildren {
-		revoke.Children = state.KeepChildren
+		revoke.Children = model.KeepChildren
 	}
-	result, err := s.Submit(ctx, &state.Command{RevokeToken: revoke})
+	result, err := s.Submit(ctx, &apply.Command{RevokeToken: revoke})
 	done := client.Revocation{Revoked: nameTokens(result.Revoked), Independent: nameTokens(result.Independent), Suspended: nameTokens(result.Suspended)}
 	return &frame.Reply[client.Revocation]{Body: done}, err
 }
 
-func nameTokens(tokens []state.Revoked) []client.RevokedToken {
+func nameTokens(tokens []model.Revoked) []client.RevokedToken {
 	named := make([]client.RevokedToken, len(tokens))
 	for i, t := range tokens {
 		named[i] = client.RevokedToken{ID: view.TokenID(t.ID), Name: t.Name}
@@ -71,7 +73,7 @@ func nameTokens(tokens []state.Revoked) []client.RevokedToken {
 	return named
 }
 
-func parseTokenID(text string) (state.TokenID, error) {
+func parseTokenID(text string) (model.TokenID, error) {
 	token, ok := id.ParseAPIToken(text)
 	if !ok {
 		// The text is not repeated, since it may be a secret.
@@ -94,23 +96,23 @@ func (s routes) createToken(ctx context.Context, in *struct {
 	var secret string
 	if in.Body.SecretSHA256 == "" {
 		secret = client.NewSecret()
-		create.Hash = state.HashToken(secret)
+		create.Hash = model.HashToken(secret)
 	} else if create.Hash, err = view.ParseSHA256("secret_sha256", in.Body.SecretSHA256); err != nil {
 		return nil, err
 	}
-	command := &state.Command{CreateToken: create}
+	command := &apply.Command{CreateToken: create}
 	if frame.CallerOf(ctx).IsLocal() {
-		if create.Role != state.RoleOperator || create.Life != 0 || create.Uses != 0 || create.Scope.Limited() || create.Independent {
+		if create.Role != model.RoleOperator || create.Life != 0 || create.Uses != 0 || create.Scope.Limited() || create.Independent {
 			return nil, frame.Fail(client.CodeForbidden, "role", "the local socket makes only an operator's token with no limits: use that to make others")
 		}
-		command = &state.Command{RootToken: &state.RootToken{Name: create.Name, Hash: create.Hash, Controller: s.Opts.Name}}
+		command = &apply.Command{RootToken: &apply.RootToken{Name: create.Name, Hash: create.Hash, Controller: s.Opts.Name}}
 	}
 	result, err := s.Submit(ctx, command)
 	if err != nil {
 		return nil, err
 	}
 	var out *frame.Reply[client.Token]
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		if token := st.Token(result.Token); token != nil && token.Hash == create.Hash {
 			out = &frame.Reply[client.Token]{Body: describeToken(st, token)}
 		}
@@ -124,10 +126,10 @@ func (s routes) createToken(ctx context.Context, in *struct {
 	return out, nil
 }
 
-func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*state.CreateToken, error) {
+func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*apply.CreateToken, error) {
 	c := frame.CallerOf(ctx)
-	create := &state.CreateToken{
-		Name: spec.Name, Uses: spec.Uses, Parent: c.Token.ID, Scope: state.Scope{ReadOnly: spec.ReadOnly},
+	create := &apply.CreateToken{
+		Name: spec.Name, Uses: spec.Uses, Parent: c.Token.ID, Scope: model.Scope{ReadOnly: spec.ReadOnly},
 		ExactLife: spec.TTLSeconds != 0, Independent: spec.Independent,
 	}
 	for role, name := range frame.Roles {
@@ -140,11 +142,11 @@ func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*stat
 	}
 	life := time.Duration(spec.TTLSeconds) * time.Second
 	switch create.Role {
-	case state.RoleJoinHost:
+	case model.RoleJoinHost:
 		life, create.Uses = cmp.Or(life, joinTokenLife), cmp.Or(create.Uses, unlimitedUses)
-	case state.RoleJoinController:
+	case model.RoleJoinController:
 		life, create.Uses = cmp.Or(life, joinTokenLife), cmp.Or(create.Uses, 1)
-	case state.RoleOperator, state.RoleTenant:
+	case model.RoleOperator, model.RoleTenant:
 	default:
 		return nil, frame.Fail(client.CodeInvalid, "role", "the role %.40q is unknown: use operator, tenant, host-join or controller-join", spec.Role)
 	}
@@ -152,7 +154,7 @@ func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*stat
 	if life == 0 && !spec.Independent {
 		create.Expires = c.Token.Expires
 	}
-	if create.Role != state.RoleTenant {
+	if create.Role != model.RoleTenant {
 		if spec.Tenant != "" {
 			return nil, frame.Fail(client.CodeInvalid, "tenant", "only a token with the role tenant is limited to a tenant: leave the tenant out, or use that role")
 		}
@@ -165,7 +167,7 @@ func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*stat
 		return nil, frame.Fail(client.CodeInvalid, "groups", "name from 1 to %d groups, or leave the field out for a token with no such limit", maxTokenGroups)
 	}
 	ref := string(cmp.Or(spec.Tenant, client.Self))
-	return create, s.Read(ctx, func(st *state.State) error {
+	return create, s.Read(ctx, func(st *store.View) error {
 		var found bool
 		if create.Tenant, found = c.FindTenant(st, ref); !found {
 			return frame.NoTenant(ref)
@@ -183,7 +185,7 @@ func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*stat
 	})
 }
 
-func describeToken(st *state.State, t *state.Token) client.Token {
+func describeToken(st *store.View, t *model.Token) client.Token {
 	out := client.Token{ID: view.TokenID(t.ID), Name: t.Name, Role: frame.Roles[t.Role], ReadOnly: t.ReadOnly}
 	out.Independent, out.Suspended, out.MakerUnknown = t.Independent, t.Suspended, t.MakerUnknown
 	if t.Maker != 0 {
@@ -193,13 +195,13 @@ func describeToken(st *state.State, t *state.Token) client.Token {
 		out.Guardian = view.TokenID(t.Parent)
 	}
 	for _, key := range t.Groups {
-		g := cmp.Or(st.Group(t.Tenant, state.GroupRef{ID: key}), &state.Group{Name: key.String()})
+		g := cmp.Or(st.Group(t.Tenant, model.GroupRef{ID: key}), &model.Group{Name: key.String()})
 		out.Groups, out.GroupNames = append(out.Groups, client.GroupID(key.String())), append(out.GroupNames, g.Name)
 	}
 	if t.Uses < unlimitedUses/2 {
 		out.UsesLeft = t.Uses
 	}
-	if t.Role == state.RoleTenant {
+	if t.Role == model.RoleTenant {
 		out.Tenant = client.TenantID(t.Tenant.String())
 	}
 	if t.Expires != 0 {

@@ -13,7 +13,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -58,7 +59,7 @@ func (s routes) auditRoutes() {
 
 // InHistory runs work, in a turn, on a history that holds everything committed before the call, up to newest.
 func InHistory(ctx context.Context, s *frame.Server, work func(ctx context.Context, v *history.View, newest id.Version) error) error {
-	if err := s.Read(ctx, func(*state.State) error { return nil }); err != nil {
+	if err := s.Read(ctx, func(*store.View) error { return nil }); err != nil {
 		return err
 	}
 	c := frame.CallerOf(ctx)
@@ -66,7 +67,7 @@ func InHistory(ctx context.Context, s *frame.Server, work func(ctx context.Conte
 		ctx, cancel := context.WithTimeout(history.WithPayer(ctx, c.Expect), historyTime)
 		defer cancel()
 		var newest id.Version
-		s.Backend.Peek(func(st *state.State) { newest = st.Ledger().Version() })
+		s.Backend.Peek(func(st *store.View) { newest = st.Ledger().Version() })
 		v, err := s.Opts.History.View(ctx, newest)
 		if err != nil {
 			return err
@@ -118,7 +119,7 @@ func (s routes) audit(ctx context.Context, in *AuditRange, group, vm string) (*f
 		}
 		out.Body.Items, out.Body.Version = []client.AuditEntry{}, client.Version(newest)
 		var ledger *rollout.Ledger
-		s.Backend.Peek(func(st *state.State) { ledger = st.Ledger() })
+		s.Backend.Peek(func(st *store.View) { ledger = st.Ledger() })
 		for _, gap := range v.Gaps(q) {
 			if !f.mayLack(gap) {
 				continue
@@ -142,7 +143,7 @@ func (s routes) audit(ctx context.Context, in *AuditRange, group, vm string) (*f
 	})
 }
 
-func (in *AuditRange) query(cal state.Calendar) (q history.Query, err error) {
+func (in *AuditRange) query(cal model.Calendar) (q history.Query, err error) {
 	q = history.Query{After: id.Version(in.After), NewestFirst: in.Order == "newest"}
 	if q.Since, err = ParseTime(cal, "since", in.Since); err == nil {
 		q.Until, err = ParseTime(cal, "until", in.Until)
@@ -153,7 +154,7 @@ func (in *AuditRange) query(cal state.Calendar) (q history.Query, err error) {
 	return q, err
 }
 
-func readPage(ctx context.Context, v *history.View, q history.Query, shows func(*state.Record) bool, from place, limit int) (records []*state.Record, next place, _ error) {
+func readPage(ctx context.Context, v *history.View, q history.Query, shows func(*model.Record) bool, from place, limit int) (records []*model.Record, next place, _ error) {
 	if from.version != 0 && q.NewestFirst {
 		q.Through = min(q.Through, from.version)
 	} else if from.version != 0 {
@@ -161,7 +162,7 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 	}
 	var at place
 	details, began := 0, time.Now()
-	err := v.Scan(ctx, q, func(r *state.Record) bool {
+	err := v.Scan(ctx, q, func(r *model.Record) bool {
 		if r.Version != at.version {
 			at = place{version: r.Version}
 		}
@@ -181,7 +182,7 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 	return records, next, cmp.Or(err, frame.CallerOf(ctx).Charge(details*detailCost))
 }
 
-func (s routes) describeRecords(ctx context.Context, records []*state.Record, keep func(*client.AuditDetail) bool) ([]client.AuditEntry, error) {
+func (s routes) describeRecords(ctx context.Context, records []*model.Record, keep func(*client.AuditDetail) bool) ([]client.AuditEntry, error) {
 	entries := make([]client.AuditEntry, len(records))
 	for i, r := range records {
 		entries[i] = describeRecord(s.Calendar(), r, frame.CallerOf(ctx).IsOperator(), keep)
@@ -189,13 +190,13 @@ func (s routes) describeRecords(ctx context.Context, records []*state.Record, ke
 	return entries, s.addOutcomes(ctx, records, entries)
 }
 
-const StillPending state.Time = math.MaxInt64
+const StillPending model.Time = math.MaxInt64
 
 // EnforcedAt returns when each record came to be enforced: StillPending, or zero if that is not known.
-func EnforcedAt(ctx context.Context, s *frame.Server, records []*state.Record) ([]state.Time, error) {
-	times := make([]state.Time, len(records))
+func EnforcedAt(ctx context.Context, s *frame.Server, records []*model.Record) ([]model.Time, error) {
+	times := make([]model.Time, len(records))
 	var newest id.Version
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		newest = st.Ledger().Version()
 		for i, r := range records {
 			if r.Waits && st.Awaits(r.Tenant, r.Version) {
@@ -219,7 +220,7 @@ func EnforcedAt(ctx context.Context, s *frame.Server, records []*state.Record) (
 // filter is a query's keys, and what an entry's details must have to be shown.
 type filter struct {
 	keys      []history.Key
-	created   state.Time // the tenant's, if known
+	created   model.Time // the tenant's, if known
 	want      client.AuditDetail
 	token     client.TokenID
 	namesakes []string
@@ -242,7 +243,7 @@ func (f *filter) unknown(v *history.View, t id.Tenant, kind, name string) error 
 }
 
 // shows leaves out a record that has each of several objects' keys, but says nothing of them together.
-func (f *filter) shows(r *state.Record) bool {
+func (f *filter) shows(r *model.Record) bool {
 	objects := slices.DeleteFunc([]string{string(f.want.Group), string(f.want.VM), f.want.Address}, func(ref string) bool { return ref == "" })
 	return len(objects) < 2 || len(describeRecord(nil, r, false, f.matches).Details) > 0
 }
@@ -250,12 +251,12 @@ func (f *filter) shows(r *state.Record) bool {
 func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {
 	c, group, vm := frame.CallerOf(ctx), view.GroupRef(groupText), view.VMRef(vmText)
 	var exists bool
-	s.Backend.Peek(func(st *state.State) {
-		var t state.Tenant
+	s.Backend.Peek(func(st *store.View) {
+		var t model.Tenant
 		t, exists = st.Tenant(c.Tenant)
 		f.created = t.Created
-		group.ID = cmp.Or(group.ID, cmp.Or(st.Group(c.Tenant, group), &state.Group{}).ID)
-		vm.ID = cmp.Or(vm.ID, cmp.Or(st.VM(c.Tenant, vm), &state.VM{}).ID)
+		group.ID = cmp.Or(group.ID, cmp.Or(st.Group(c.Tenant, group), &model.Group{}).ID)
+		vm.ID = cmp.Or(vm.ID, cmp.Or(st.VM(c.Tenant, vm), &model.VM{}).ID)
 	})
 	if c.Tenant != id.Fleet && !exists { // an operator can ask about a deleted tenant
 		if last, err := v.Last(ctx, history.Tenant(c.Tenant)); last == nil {
@@ -325,7 +326,7 @@ func (s routes) checkTokenName(ctx context.Context, v *history.View, name string
 		keys = append(keys, history.Tenant(tenant))
 	}
 	var exists bool
-	s.Backend.Peek(func(st *state.State) { exists = st.HasTokenNamed(tenant, name) })
+	s.Backend.Peek(func(st *store.View) { exists = st.HasTokenNamed(tenant, name) })
 	if exists {
 		return nil
 	}
@@ -338,7 +339,7 @@ func (s routes) checkTokenName(ctx context.Context, v *history.View, name string
 }
 
 // ParseTime gives zero for the empty text.
-func ParseTime(cal state.Calendar, field, text string) (state.Time, error) {
+func ParseTime(cal model.Calendar, field, text string) (model.Time, error) {
 	if text == "" {
 		return 0, nil
 	}
@@ -346,10 +347,10 @@ func ParseTime(cal state.Calendar, field, text string) (state.Time, error) {
 	if err != nil {
 		return 0, frame.Fail(client.CodeInvalid, field, "%.40q is not a time such as 2026-03-01T14:00:00Z; in a URL, write + as %%2B", text)
 	}
-	return cal.When(max(state.DateOf(t), 1)), nil
+	return cal.When(max(model.DateOf(t), 1)), nil
 }
 
-func timeOrNil(t state.Date) *time.Time {
+func timeOrNil(t model.Date) *time.Time {
 	if t == 0 {
 		return nil
 	}

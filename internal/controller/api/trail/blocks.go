@@ -3,10 +3,10 @@ package trail
 import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
-func (all *details) block(cal state.Calendar, c state.BlockChange) {
+func (all *details) block(cal model.Calendar, c model.BlockChange) {
 	action, verb, b := "update_block", "update", c.After
 	if c.Before == nil {
 		action, verb = "add_block", "add"

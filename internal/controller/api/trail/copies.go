@@ -13,13 +13,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/release"
 )
 
 // HistoryStanding is what a controller said of its history, or why it did not.
 type HistoryStanding struct {
-	Of  *state.Controller
+	Of  *model.Controller
 	is  history.Standing
 	Err error
 	// late is set if its API answered beside the roll call, and not in the time that was left after it.
@@ -48,8 +49,8 @@ func SightHistories(ctx context.Context, s *frame.Server, answerBy time.Time) (a
 func historyStandings(ctx context.Context, s *frame.Server, rollCall []consensus.Peer) []HistoryStanding {
 	ctx, cancel := context.WithTimeout(ctx, consensus.LagAllowed)
 	defer cancel()
-	var controllers []*state.Controller
-	s.Backend.Peek(func(st *state.State) { controllers = st.Controllers() })
+	var controllers []*model.Controller
+	s.Backend.Peek(func(st *store.View) { controllers = st.Controllers() })
 	standings, self := make([]HistoryStanding, len(controllers)), s.Backend.Consensus().Status().ID
 	var asking sync.WaitGroup
 	for i, c := range controllers {
@@ -84,7 +85,7 @@ func HistoryProblems(standings []HistoryStanding, rollCall []consensus.Peer) (pr
 }
 
 // answered returns what a roll call heard of a controller.
-func answered(rollCall []consensus.Peer, c *state.Controller) consensus.Peer {
+func answered(rollCall []consensus.Peer, c *model.Controller) consensus.Peer {
 	if i := slices.IndexFunc(rollCall, func(p consensus.Peer) bool { return p.ID == consensus.NodeID(c.Node) }); i >= 0 {
 		return rollCall[i]
 	}
@@ -93,8 +94,8 @@ func answered(rollCall []consensus.Peer, c *state.Controller) consensus.Peer {
 
 // CheckHistoryCopied fails while a controller that runs has, or may have, history that this one lacks. One that is down has none to give.
 func CheckHistoryCopied(ctx context.Context, s *frame.Server, member consensus.NodeID) error {
-	var other *state.Controller
-	s.Backend.Peek(func(st *state.State) { other = view.ControllerRecord(st, member) })
+	var other *model.Controller
+	s.Backend.Peek(func(st *store.View) { other = view.ControllerRecord(st, member) })
 	if other == nil || s.Opts.HistoryAt == nil {
 		return nil
 	}

@@ -7,29 +7,29 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-func expiryValue(from, to state.Date) []state.Value {
-	text := func(t state.Date) string {
+func expiryValue(from, to model.Date) []model.Value {
+	text := func(t model.Date) string {
 		if t == 0 {
 			return ""
 		}
 		return t.Time().Format(time.RFC3339Nano)
 	}
-	return []state.Value{{Name: "expires", From: text(from), To: text(to)}}
+	return []model.Value{{Name: "expires", From: text(from), To: text(to)}}
 }
 
-func (all *details) deadlines(cal state.Calendar, c *state.GroupChange, about client.AuditDetail) {
+func (all *details) deadlines(cal model.Calendar, c *model.GroupChange, about client.AuditDetail) {
 	for _, d := range c.Deadlines {
 		about.Rule, about.RuleSet = describeNamedRule(c.ID, d.Rule), client.RuleSetID(d.Set)
-		_, isNew := slices.BinarySearchFunc(c.Added, d.Rule, func(a, b state.NamedRule) int { return a.Rule.Compare(b.Rule) })
+		_, isNew := slices.BinarySearchFunc(c.Added, d.Rule, func(a, b model.NamedRule) int { return a.Rule.Compare(b.Rule) })
 		where := "group " + about.GroupName
-		if d.Set != state.OwnRuleSet || !isNew {
+		if d.Set != model.OwnRuleSet || !isNew {
 			where = fmt.Sprintf("rule set %s of %s", d.Set, where)
 		}
-		if _, retimed := slices.BinarySearchFunc(c.EndsBefore, d.Rule.Rule, func(e state.RuleEnd, r policy.Rule) int { return e.Rule.Compare(r) }); !isNew && !retimed {
+		if _, retimed := slices.BinarySearchFunc(c.EndsBefore, d.Rule.Rule, func(e model.RuleEnd, r policy.Rule) int { return e.Rule.Compare(r) }); !isNew && !retimed {
 			where += ", though another set keeps it as long as before"
 		}
 		all.add(about, "set_rule_expiry", "set the end of %s in %s", ruletext.Format(*about.Rule), where)

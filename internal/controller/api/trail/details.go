@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -18,7 +18,7 @@ import (
 const summarised = 4
 
 // describeRecord names a VM's host only to an operator.
-func describeRecord(cal state.Calendar, r *state.Record, operator bool, keep func(*client.AuditDetail) bool) client.AuditEntry {
+func describeRecord(cal model.Calendar, r *model.Record, operator bool, keep func(*client.AuditDetail) bool) client.AuditEntry {
 	out := client.AuditEntry{Version: client.Version(r.Version), At: cal.Date(r.At).Time(), ActorName: r.ActorName, ActorRole: frame.Roles[r.ActorRole], Summary: r.What, Note: r.What}
 	if r.Actor != 0 {
 		out.Actor = view.TokenID(r.Actor)
@@ -82,7 +82,7 @@ func (all *details) summary() string {
 	return strings.Join(texts, "; ")
 }
 
-func (all *details) group(cal state.Calendar, c *state.GroupChange) {
+func (all *details) group(cal model.Calendar, c *model.GroupChange) {
 	was, name := c.OldName(), cmp.Or(c.Name, c.OldName())
 	about := client.AuditDetail{Group: client.GroupID(c.ID.String()), GroupName: name}
 	switch {
@@ -96,7 +96,7 @@ func (all *details) group(cal state.Calendar, c *state.GroupChange) {
 	if c.Description != nil {
 		all.add(about, "describe_group", "describe group %s as %q", name, *c.Description)
 	}
-	rules := func(action, verb string, some []state.NamedRule) {
+	rules := func(action, verb string, some []model.NamedRule) {
 		for _, r := range some {
 			about.Rule = describeNamedRule(c.ID, r)
 			all.add(about, action, "%s %s in group %s", verb, ruletext.Format(*about.Rule), name)
@@ -109,17 +109,17 @@ func (all *details) group(cal state.Calendar, c *state.GroupChange) {
 	all.deadlines(cal, c, about)
 }
 
-func describeNamedRule(g id.Group, r state.NamedRule) *client.Rule {
+func describeNamedRule(g id.Group, r model.NamedRule) *client.Rule {
 	rule := ruletext.DescribeNamed(r.Rule, r.PeerName)
-	rule.ID = client.RuleID(state.RuleID(g, r.Rule).String())
+	rule.ID = client.RuleID(model.RuleID(g, r.Rule).String())
 	if r.Description != "" {
 		rule.Description = &r.Description
 	}
 	return &rule
 }
 
-func (all *details) vm(c *state.VMChange, operator bool) {
-	was, now := cmp.Or(c.Before, &state.VMFacts{}), cmp.Or(c.After, &state.VMFacts{})
+func (all *details) vm(c *model.VMChange, operator bool) {
+	was, now := cmp.Or(c.Before, &model.VMFacts{}), cmp.Or(c.After, &model.VMFacts{})
 	name := cmp.Or(now.Name, was.Name)
 	about := client.AuditDetail{VM: client.VMID(c.ID.String()), VMName: name}
 	at := func(a fmt.Stringer) client.AuditDetail {
@@ -155,7 +155,7 @@ func (all *details) vm(c *state.VMChange, operator bool) {
 	if d := c.Disk; d != nil && d.ToMiB != 0 {
 		all.add(about, "grow_disk", "grow the disk of VM %s from %d to %d MiB", name, d.FromMiB, d.ToMiB)
 	}
-	members := func(action, format string, groups []state.NamedGroup) {
+	members := func(action, format string, groups []model.NamedGroup) {
 		for _, g := range groups {
 			all.add(client.AuditDetail{VM: about.VM, VMName: name, Group: client.GroupID(g.ID.String()), GroupName: g.Name}, action, format, name, g.Name)
 		}
@@ -173,7 +173,7 @@ func (all *details) vm(c *state.VMChange, operator bool) {
 	}
 }
 
-func (all *details) quarantines(about client.AuditDetail, name string, was, now []state.Quarantine) {
+func (all *details) quarantines(about client.AuditDetail, name string, was, now []model.Quarantine) {
 	for _, q := range was {
 		switch {
 		case slices.ContainsFunc(now, q.SameKind):

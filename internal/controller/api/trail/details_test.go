@@ -10,17 +10,17 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // Package state's tests hold each command to recording its effects, and this one holds the API to showing them.
 func TestEveryFieldOfARecordIsShown(t *testing.T) {
 	const shownElsewhere = "Record.Deleted Record.Machines Record.Resumes Record.Waits Record.Confirms Record.WaitsForVMs Record.Completes Record.Failure " +
 		"Record.Concerns Record.Lag Record.Old Record.Enforced Record.Version GroupChange.Before GroupChange.EndsBefore ObjectChange.Deleted VMFacts.Groups"
-	record := &state.Record{
-		Groups:  []state.GroupChange{{Name: "g", Description: new("d")}},
-		VMs:     []state.VMChange{{After: &state.VMFacts{}}, {Before: &state.VMFacts{}, After: &state.VMFacts{}, Did: []string{"start"}}},
-		Objects: []state.ObjectChange{{}},
+	record := &model.Record{
+		Groups:  []model.GroupChange{{Name: "g", Description: new("d")}},
+		VMs:     []model.VMChange{{After: &model.VMFacts{}}, {Before: &model.VMFacts{}, After: &model.VMFacts{}, Did: []string{"start"}}},
+		Objects: []model.ObjectChange{{}},
 	}
 	describe := func() client.AuditEntry {
 		return describeRecord(nil, record, true, func(*client.AuditDetail) bool { return true })
@@ -45,8 +45,8 @@ func TestEveryFieldOfARecordIsShown(t *testing.T) {
 func sample(t reflect.Type, n int) reflect.Value {
 	v := reflect.New(t).Elem()
 	switch kind := t.Kind(); {
-	case t == reflect.TypeFor[state.Role]():
-		v.SetString(string(state.RoleOperator))
+	case t == reflect.TypeFor[model.Role]():
+		v.SetString(string(model.RoleOperator))
 	case v.CanInt():
 		v.SetInt(int64(n + 1))
 	case v.CanUint():

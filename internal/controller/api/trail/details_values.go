@@ -7,31 +7,31 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // valuesLeft are those of a VM's changed values that no detail shows yet.
-type valuesLeft []state.Value
+type valuesLeft []model.Value
 
-func shownValues(values []state.Value, operator bool) valuesLeft {
-	return slices.DeleteFunc(slices.Clone(values), func(v state.Value) bool {
-		return !operator && (v.Name == state.ValueHost || v.Name == state.ValueTarget || v.Name == state.ValuePinned)
+func shownValues(values []model.Value, operator bool) valuesLeft {
+	return slices.DeleteFunc(slices.Clone(values), func(v model.Value) bool {
+		return !operator && (v.Name == model.ValueHost || v.Name == model.ValueTarget || v.Name == model.ValuePinned)
 	})
 }
 
 // valuesOfVerbs has the names, or the starts of the names, of the values that go with each of a VMChange's verbs.
 var valuesOfVerbs = map[string][]string{
-	"stop":     {state.ValueForce, state.ValueCrash},
-	"reboot":   {state.ValueForce},
-	"rescue":   {state.ValueForce, "rescue_"},
-	"unrescue": {state.ValueForce, "rescue_"},
+	"stop":     {model.ValueForce, model.ValueCrash},
+	"reboot":   {model.ValueForce},
+	"rescue":   {model.ValueForce, "rescue_"},
+	"unrescue": {model.ValueForce, "rescue_"},
 	"resize":   {"cpus", "memory_mib"},
-	"move":     {state.ValueHost, state.ValuePinned},
-	"relabel":  {state.ValueLabel},
+	"move":     {model.ValueHost, model.ValuePinned},
+	"relabel":  {model.ValueLabel},
 }
 
-func (left *valuesLeft) takeFor(verb string) (taken []state.Value) {
-	*left = slices.DeleteFunc(*left, func(v state.Value) bool {
+func (left *valuesLeft) takeFor(verb string) (taken []model.Value) {
+	*left = slices.DeleteFunc(*left, func(v model.Value) bool {
 		goes := slices.ContainsFunc(valuesOfVerbs[verb], func(start string) bool { return strings.HasPrefix(v.Name, start) })
 		if goes {
 			taken = append(taken, v)
@@ -41,21 +41,21 @@ func (left *valuesLeft) takeFor(verb string) (taken []state.Value) {
 	return taken
 }
 
-func (left *valuesLeft) takeAll() (taken []state.Value) {
+func (left *valuesLeft) takeAll() (taken []model.Value) {
 	taken, *left = *left, nil
 	return taken
 }
 
 // with adds values to the last detail, and to its text.
-func (all *details) with(values []state.Value) {
+func (all *details) with(values []model.Value) {
 	if len(values) == 0 {
 		return
 	}
 	d, texts := &(*all)[len(*all)-1], make([]string, len(values))
 	whole := strings.HasPrefix(d.Action, "create_") || strings.HasPrefix(d.Action, "delete_")
 	for i, v := range values {
-		if v.Name == state.ValueURL {
-			v.From, v.To = state.Origin(v.From), state.Origin(v.To)
+		if v.Name == model.ValueURL {
+			v.From, v.To = model.Origin(v.From), model.Origin(v.To)
 		}
 		d.Values, texts[i] = append(d.Values, client.AuditValue{Name: v.Name, From: v.From, To: v.To}), valueText(v, whole)
 	}
@@ -63,14 +63,14 @@ func (all *details) with(values []state.Value) {
 }
 
 // valueText words a change or, for an object that came or went whole, what it had.
-func valueText(v state.Value, whole bool) string {
-	label := strings.HasPrefix(v.Name, state.ValueLabel)
+func valueText(v model.Value, whole bool) string {
+	label := strings.HasPrefix(v.Name, model.ValueLabel)
 	switch {
-	case v.Name == state.ValueCrash:
+	case v.Name == model.ValueCrash:
 		return v.To
-	case v.Name == state.ValueDisk && v.To == "":
+	case v.Name == model.ValueDisk && v.To == "":
 		return "erase disk " + v.From
-	case v.Name == state.ValueForce:
+	case v.Name == model.ValueForce:
 		return "cut its power"
 	case label && (whole || v.From == ""):
 		return v.Name + cmp.Or(v.To, v.From)
@@ -86,7 +86,7 @@ func valueText(v state.Value, whole bool) string {
 	return fmt.Sprintf("%s from %s to %s", v.Name, v.From, cmp.Or(v.To, "none"))
 }
 
-func (all *details) object(c *state.ObjectChange) {
+func (all *details) object(c *model.ObjectChange) {
 	verb := "update"
 	if c.Created {
 		verb = "create"

@@ -5,20 +5,21 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // addOutcomes says when each entry took hold: once hosts enforced it, and its VMs had done as it asked.
 // The state has the operations that are open, and the history the ends of the others.
-func (s routes) addOutcomes(ctx context.Context, records []*state.Record, entries []client.AuditEntry) error {
+func (s routes) addOutcomes(ctx context.Context, records []*model.Record, entries []client.AuditEntry) error {
 	rolledOut, err := EnforcedAt(ctx, s.Server, records)
 	if err != nil {
 		return err
 	}
 	completed := slices.Clone(rolledOut)
 	var newest id.Version
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		newest = st.Ledger().Version()
 		for i, r := range records {
 			if r.WaitsForVMs && st.AwaitsVMs(r.Tenant, r.Version) {
@@ -35,7 +36,7 @@ func (s routes) addOutcomes(ctx context.Context, records []*state.Record, entrie
 	for i, r := range records {
 		e := &entries[i]
 		if r.WaitsForVMs && !e.Pending {
-			var failure *state.Failure
+			var failure *model.Failure
 			if completed[i], failure, err = v.CompletedAt(ctx, r); err != nil {
 				return err
 			}
@@ -49,7 +50,7 @@ func (s routes) addOutcomes(ctx context.Context, records []*state.Record, entrie
 }
 
 // setTimes takes times that are StillPending, or zero if the history lacks them.
-func setTimes(cal state.Calendar, e *client.AuditEntry, rolledOut, completed state.Time) {
+func setTimes(cal model.Calendar, e *client.AuditEntry, rolledOut, completed model.Time) {
 	end := max(rolledOut, completed)
 	e.Pending = end == StillPending
 	if !e.Pending && e.Failure == "" && min(rolledOut, completed) != 0 {

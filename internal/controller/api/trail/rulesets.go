@@ -3,11 +3,11 @@ package trail
 import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // ruleSets words a change of a group's sets. What the group allows has details of its own.
-func (all *details) ruleSets(c *state.GroupChange, about client.AuditDetail) {
+func (all *details) ruleSets(c *model.GroupChange, about client.AuditDetail) {
 	for _, set := range c.Sets {
 		about.RuleSet, about.Rule = client.RuleSetID(set.ID), nil
 		if set.Created {
@@ -16,7 +16,7 @@ func (all *details) ruleSets(c *state.GroupChange, about client.AuditDetail) {
 		if set.Deleted {
 			all.add(about, "delete_rule_set", "delete rule set %s from group %s", set.ID, about.GroupName)
 		}
-		rules := func(action, format string, some []state.NamedRule) {
+		rules := func(action, format string, some []model.NamedRule) {
 			for _, r := range some {
 				about.Rule = describeNamedRule(c.ID, r)
 				all.add(about, action, format, ruletext.Format(*about.Rule), set.ID, about.GroupName)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
@@ -28,7 +28,7 @@ func (s routes) timeRoutes() {
 			if err != nil {
 				return nil, frame.Fail(client.CodeInvalid, "zone", "%v", err)
 			}
-			return frame.Show(ctx, s.Server, func(*state.State, *frame.Caller) (TypedTime, error) {
+			return frame.Show(ctx, s.Server, func(*store.View, *frame.Caller) (TypedTime, error) {
 				t, err := timeReaders[in.As](in.Text, s.Date().In(zone))
 				if err != nil {
 					return TypedTime{}, frame.Fail(client.CodeInvalid, "text", "%v", err)

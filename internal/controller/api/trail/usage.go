@@ -12,7 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -58,7 +59,7 @@ func (s routes) usageRoutes() {
 }
 
 // period refuses one that is backwards, or that RFC 3339 cannot state in UTC.
-func (r UsageRange) period(present state.Present) (usage.Period, error) {
+func (r UsageRange) period(present model.Present) (usage.Period, error) {
 	from, to, now := r.From, r.To, present.Date().Time()
 	if to.IsZero() {
 		to = now
@@ -92,7 +93,7 @@ func (s routes) reportUsage(ctx context.Context, tenant string, in *frame.Paged,
 	}
 	c := frame.CallerOf(ctx)
 	q := usage.Query{Period: period, Tenant: c.Tenant, Limit: in.Limit}
-	err = s.Read(ctx, func(st *state.State) error {
+	err = s.Read(ctx, func(st *store.View) error {
 		if tenant != "" {
 			q.Tenant, q.TenantName = findEvenDeleted(st, tenant)
 		}
@@ -128,8 +129,8 @@ func (s routes) reportUsage(ctx context.Context, tenant string, in *frame.Paged,
 
 // CheckUsageCopied keeps a controller that answers from being removed with what may be the last copy of some usage.
 func CheckUsageCopied(ctx context.Context, s *frame.Server, member consensus.NodeID) error {
-	var other *state.Controller
-	s.Backend.Peek(func(st *state.State) { other = view.ControllerRecord(st, member) })
+	var other *model.Controller
+	s.Backend.Peek(func(st *store.View) { other = view.ControllerRecord(st, member) })
 	if other == nil || s.Opts.Usage == nil {
 		return nil
 	}
@@ -153,7 +154,7 @@ func UsageProblems(ctx context.Context, s *frame.Server) (problems []string) {
 		problems = append(problems, fmt.Sprintf("controller %s %s", s.Opts.Name, trouble))
 	}
 	troubles := s.Opts.Usage.OthersTroubles(ctx)
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		for _, other := range st.Controllers() {
 			if trouble := troubles[other.APIAddr]; trouble != "" {
 				problems = append(problems, fmt.Sprintf("controller %s %s", other.Name, trouble))
@@ -164,7 +165,7 @@ func UsageProblems(ctx context.Context, s *frame.Server) (problems []string) {
 }
 
 // findEvenDeleted returns a tenant's id or, if no tenant has that name now, the name.
-func findEvenDeleted(st *state.State, ref string) (id.Tenant, string) {
+func findEvenDeleted(st *store.View, ref string) (id.Tenant, string) {
 	if t, ok := id.ParseTenant(ref); ok {
 		return t, ""
 	}
@@ -174,9 +175,9 @@ func findEvenDeleted(st *state.State, ref string) (id.Tenant, string) {
 	return 0, ref
 }
 
-func presentUsage(c *frame.Caller, cal state.Calendar, period usage.Period, page usage.Page) client.UsagePage {
+func presentUsage(c *frame.Caller, cal model.Calendar, period usage.Period, page usage.Page) client.UsagePage {
 	out := client.UsagePage{From: period.From.Date(cal), To: period.To.Date(cal), Gaps: []client.UsageGap{}, Items: make([]client.VMUsage, len(page.Totals))}
-	if next := page.Next; next != (state.Asset{}) {
+	if next := page.Next; next != (model.Asset{}) {
 		out.Next = c.Cursor(fmt.Sprintf(usageCursor, period.From, period.To, next.Tenant, next.VM, next.Addr))
 	}
 	for _, gap := range page.Gaps {
@@ -200,8 +201,8 @@ func presentTotal(t *usage.Total) client.VMUsage {
 	hours := func(held int, unit float64) float64 { return inHours(float64(t.Seconds[held]) / unit) }
 	out := client.VMUsage{
 		Tenant: client.TenantID(t.Tenant.String()), TenantName: t.TenantName, VM: client.VMID(t.VM.String()), Name: t.Name,
-		CPUHours: hours(state.HeldCPUs, 1), MemoryGiBHours: hours(state.HeldMemoryMiB, 1024), DiskGiBHours: hours(state.HeldDiskMiB, 1024),
-		AddressHours: hours(state.HeldAddresses, 1), FloatingAddressHours: hours(state.HeldFloating, 1),
+		CPUHours: hours(model.HeldCPUs, 1), MemoryGiBHours: hours(model.HeldMemoryMiB, 1024), DiskGiBHours: hours(model.HeldDiskMiB, 1024),
+		AddressHours: hours(model.HeldAddresses, 1), FloatingAddressHours: hours(model.HeldFloating, 1),
 		SentBytes: t.Traffic[vm.SentInside] + t.Traffic[vm.SentOutside], SentOutsideBytes: t.Traffic[vm.SentOutside],
 		ReceivedBytes: t.Traffic[vm.ReceivedInside] + t.Traffic[vm.ReceivedOutside], ReceivedOutsideBytes: t.Traffic[vm.ReceivedOutside],
 		BytesIncomplete: t.Incomplete, UnknownHours: inHours(float64(t.Unknown)),

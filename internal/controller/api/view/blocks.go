@@ -5,7 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 func OwnerRole(operator bool) client.Role {
@@ -15,7 +15,7 @@ func OwnerRole(operator bool) client.Role {
 	return client.RoleTenant
 }
 
-func Block(cal state.Calendar, b *state.Block) client.Block {
+func Block(cal model.Calendar, b *model.Block) client.Block {
 	out := ruletext.DescribeBlock(b.Flows)
 	out.By, out.Set, out.Since, out.Expires = OwnerRole(b.ByOperator), client.RuleSetID(b.Set), cal.Date(b.Since).Time(), b.Until(cal).Time()
 	if b.Description != "" {

@@ -7,11 +7,12 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // Controllers joins the consensus layer's members with their records in the state, and their answers to a roll call.
-func Controllers(st *state.State, cluster consensus.Status, rollCall ...consensus.Peer) []client.Controller {
+func Controllers(st *store.View, cluster consensus.Status, rollCall ...consensus.Peer) []client.Controller {
 	out := make([]client.Controller, len(cluster.Members))
 	for i, m := range cluster.Members {
 		out[i] = client.Controller{
@@ -31,7 +32,7 @@ func Controllers(st *state.State, cluster consensus.Status, rollCall ...consensu
 	return out
 }
 
-func ControllerRecord(st *state.State, member consensus.NodeID) *state.Controller {
+func ControllerRecord(st *store.View, member consensus.NodeID) *model.Controller {
 	for _, c := range st.Controllers() {
 		if c.Node == uint64(member) {
 			return c
@@ -40,7 +41,7 @@ func ControllerRecord(st *state.State, member consensus.NodeID) *state.Controlle
 	return nil
 }
 
-func ControllerName(st *state.State, member consensus.NodeID) string {
+func ControllerName(st *store.View, member consensus.NodeID) string {
 	if record := ControllerRecord(st, member); record != nil {
 		return record.Name
 	}

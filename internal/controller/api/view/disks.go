@@ -5,7 +5,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -15,7 +16,7 @@ var DiskStates = map[vm.DiskState]client.DiskState{
 	vm.DiskStaged: client.DiskStaged, vm.DiskKept: client.DiskKept, vm.DiskDeleting: client.DiskDeleting,
 }
 
-func Disk(c *frame.Caller, st *state.State, d *state.Disk) client.Disk {
+func Disk(c *frame.Caller, st *store.View, d *model.Disk) client.Disk {
 	out := client.Disk{
 		ID: client.DiskID(d.ID.String()), State: DiskStates[d.State], Problem: d.Problem(), VM: client.VMID(d.VM.String()), VMName: d.VMName,
 		Stray: d.Stray, Replaced: d.Replaced, KeptBecause: st.WhyKept(d), SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: st.Calendar().Date(d.Created).Time(),
@@ -35,7 +36,7 @@ func Disk(c *frame.Caller, st *state.State, d *state.Disk) client.Disk {
 
 // DisksLeft are those that outlast their tenant's deletion.
 func DisksLeft(ctx context.Context, s *frame.Server, of id.Tenant) (left []client.Disk) {
-	s.Backend.Peek(func(st *state.State) {
+	s.Backend.Peek(func(st *store.View) {
 		for _, d := range st.Outlasting(of) {
 			left = append(left, Disk(frame.CallerOf(ctx), st, d))
 		}

@@ -3,7 +3,8 @@ package view
 import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -13,9 +14,9 @@ type Tagged[T any] struct {
 	Body T
 }
 
-func Rule(st *state.State, g *state.Group, r policy.Rule) client.Rule {
+func Rule(st *store.View, g *model.Group, r policy.Rule) client.Rule {
 	out := ruletext.DescribeNamed(r, st.PeerName(g.Tenant, r.Peer))
-	out.ID = client.RuleID(state.RuleID(g.ID, r).String())
+	out.ID = client.RuleID(model.RuleID(g.ID, r).String())
 	out.Expires = st.Calendar().Until(g.Expires(r)).Time()
 	if text := g.RuleDescription(r); text != "" {
 		out.Description = &text

@@ -3,11 +3,12 @@ package view
 import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-func FindHost(st *state.State, ref client.HostID) (state.Host, error) {
+func FindHost(st *store.View, ref client.HostID) (model.Host, error) {
 	h, found := st.HostNamed(string(ref))
 	if byID, ok := id.ParseHost(string(ref)); ok {
 		h, found = st.Host(byID)
@@ -18,7 +19,7 @@ func FindHost(st *state.State, ref client.HostID) (state.Host, error) {
 	return h, nil
 }
 
-func Slowness(st *state.State, h state.Host) *client.Slowness {
+func Slowness(st *store.View, h model.Host) *client.Slowness {
 	joined := st.Ledger().Host(h.ID)
 	if h.Slow.Delay == 0 || joined == nil {
 		return nil

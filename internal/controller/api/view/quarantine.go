@@ -2,17 +2,18 @@ package view
 
 import (
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-func QuarantinesOf(st *state.State, v *state.VM) []client.Quarantine {
+func QuarantinesOf(st *store.View, v *model.VM) []client.Quarantine {
 	ofTenant, own := st.Quarantines(v)
 	return Quarantines(st.Calendar(), ofTenant, own)
 }
 
-func Quarantines(cal state.Calendar, ofTenant, ofVM []state.Quarantine) (out []client.Quarantine) {
-	for i, list := range [...][]state.Quarantine{ofTenant, ofVM} {
+func Quarantines(cal model.Calendar, ofTenant, ofVM []model.Quarantine) (out []client.Quarantine) {
+	for i, list := range [...][]model.Quarantine{ofTenant, ofVM} {
 		for _, q := range list {
 			out = append(out, client.Quarantine{By: OwnerRole(q.ByOperator), ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: cal.Date(q.Since).Time(), Reason: q.Reason})
 		}
@@ -21,9 +22,9 @@ func Quarantines(cal state.Calendar, ofTenant, ofVM []state.Quarantine) (out []c
 }
 
 // PresentQuarantines lists those of a VM, or with nil of the tenant, and says whether they are enforced.
-func PresentQuarantines(st *state.State, t id.Tenant, v *state.VM) []client.Quarantine {
+func PresentQuarantines(st *store.View, t id.Tenant, v *model.VM) []client.Quarantine {
 	tenant, _ := st.Tenant(t)
-	var own []state.Quarantine
+	var own []model.Quarantine
 	if v != nil {
 		own = v.Quarantines
 	}
@@ -35,14 +36,14 @@ func PresentQuarantines(st *state.State, t id.Tenant, v *state.VM) []client.Quar
 }
 
 // CutOff says which quarantine a VM is in, if any.
-func CutOff(st *state.State, v *state.VM) string {
+func CutOff(st *store.View, v *model.VM) string {
 	if all := PresentQuarantines(st, v.Tenant, v); len(all) > 0 {
 		return v.Name + " is cut off by " + all[0].String()
 	}
 	return ""
 }
 
-func PresentSuspension(st *state.State, t *state.Tenant) *client.Suspension {
+func PresentSuspension(st *store.View, t *model.Tenant) *client.Suspension {
 	q := t.Suspension()
 	if q == nil {
 		return nil

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -15,22 +15,22 @@ import (
 
 // No name has the form of an id, so a reference is one or the other.
 
-func GroupRef[T ~string](ref T) state.GroupRef {
+func GroupRef[T ~string](ref T) model.GroupRef {
 	if g, ok := id.ParseGroup(string(ref)); ok {
-		return state.GroupRef{ID: g}
+		return model.GroupRef{ID: g}
 	}
-	return state.GroupRef{Name: fold.Text(ref)}
+	return model.GroupRef{Name: fold.Text(ref)}
 }
 
-func VMRef[T ~string](ref T) state.VMRef {
+func VMRef[T ~string](ref T) model.VMRef {
 	if v, ok := id.ParseVM(string(ref)); ok {
-		return state.VMRef{ID: v}
+		return model.VMRef{ID: v}
 	}
-	return state.VMRef{Name: fold.Text(ref)}
+	return model.VMRef{Name: fold.Text(ref)}
 }
 
-func GroupRefs(refs []client.GroupID) []state.GroupRef {
-	out := make([]state.GroupRef, len(refs))
+func GroupRefs(refs []client.GroupID) []model.GroupRef {
+	out := make([]model.GroupRef, len(refs))
 	for i, ref := range refs {
 		out[i] = GroupRef(ref)
 	}
@@ -50,7 +50,7 @@ func ParseAddr(text string) (policy.Addr, error) {
 	return policy.AddrFrom(a), nil
 }
 
-func TokenID(t state.TokenID) client.TokenID { return client.TokenID(t.String()) }
+func TokenID(t model.TokenID) client.TokenID { return client.TokenID(t.String()) }
 
 func ParseSHA256(field, text string) (sum [32]byte, _ error) {
 	b, err := hex.DecodeString(strings.TrimPrefix(fold.Text(text), "sha256:"))

@@ -2,10 +2,10 @@ package view
 
 import (
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
-func presentRescue(r *state.Rescue) *client.Rescue {
+func presentRescue(r *model.Rescue) *client.Rescue {
 	if r == nil {
 		return nil
 	}

@@ -4,7 +4,8 @@ package view
 import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -18,18 +19,18 @@ type VMRead struct {
 	InVM
 }
 
-func FindVM(c *frame.Caller, st *state.State, ref client.VMID) (*state.VM, error) {
+func FindVM(c *frame.Caller, st *store.View, ref client.VMID) (*model.VM, error) {
 	if v := st.VM(c.Tenant, VMRef(ref)); v != nil {
 		return v, nil
 	}
 	return nil, frame.Missing("VM", string(ref))
 }
 
-func VMPage(c *frame.Caller, st *state.State, p state.Page[*state.VM]) client.Page[client.VM] {
-	return frame.Page(c, st, p, func(v *state.VM) client.VM { return VM(c, st, v) })
+func VMPage(c *frame.Caller, st *store.View, p model.Page[*model.VM]) client.Page[client.VM] {
+	return frame.Page(c, st, p, func(v *model.VM) client.VM { return VM(c, st, v) })
 }
 
-func VM(c *frame.Caller, st *state.State, v *state.VM) client.VM {
+func VM(c *frame.Caller, st *store.View, v *model.VM) client.VM {
 	seen := c.See(st, v)
 	out := client.VM{
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
@@ -37,7 +38,7 @@ func VM(c *frame.Caller, st *state.State, v *state.VM) client.VM {
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, DiskMiB: v.DiskMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
 		Zone: st.ZoneOf(v), ZoneRequired: v.Zone != "", SpreadGroup: v.Spread.Group, SpreadOver: client.SpreadOver(v.Spread.Over()),
 		Created: st.Calendar().Date(v.Created).Time(), ETag: vmETag(v.Version), Quarantines: PresentQuarantines(st, v.Tenant, v), Suspended: v.Suspended, Rescue: presentRescue(v.Rescue),
-		Limits: PresentLimits(st.LimitsOf(v)), LimitsMark: v.LimitsMark, NotYetRun: !v.HasRun, DiskLost: v.DiskLost, ResizePending: v.Held != state.Size{} && v.Held != v.Size,
+		Limits: PresentLimits(st.LimitsOf(v)), LimitsMark: v.LimitsMark, NotYetRun: !v.HasRun, DiskLost: v.DiskLost, ResizePending: v.Held != model.Size{} && v.Held != v.Size,
 	}
 	if seen.Sighting.Ago > 0 {
 		out.HeardAgoMS = new(seen.Sighting.Ago.Milliseconds())

@@ -13,7 +13,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
 )
@@ -22,7 +25,7 @@ import (
 func uploadBody(c *frame.Caller) io.Reader {
 	return &relay{
 		Caller: c, from: c.Request.Body, extend: func() { allowReadUntil(c, time.Now().Add(relayIdle)) },
-		allowed: func(*state.State) error { return nil },
+		allowed: func(*store.View) error { return nil },
 	}
 }
 
@@ -56,7 +59,7 @@ type diskUpload struct {
 func (s routes) importDisk(ctx context.Context, in *diskUpload) (*frame.Reply[client.Change], error) {
 	c := frame.CallerOf(ctx)
 	out, err := s.importFile(ctx, in)
-	if _, refused := errors.AsType[*state.Error](err); c.Attempt != nil && !c.Attempt.Settled && err != nil && (refused || client.CodeOf(err).Settles()) {
+	if _, refused := errors.AsType[*model.Error](err); c.Attempt != nil && !c.Attempt.Settled && err != nil && (refused || client.CodeOf(err).Settles()) {
 		return nil, cmp.Or(skipUpload(c), err)
 	}
 	return out, err
@@ -65,7 +68,7 @@ func (s routes) importDisk(ctx context.Context, in *diskUpload) (*frame.Reply[cl
 // importing is one upload on its way to the log.
 type importing struct {
 	*frame.Caller
-	edit   *state.ImportDisk
+	edit   *change.ImportDisk
 	upload bulk.UploadRequest
 	host   bulk.Peer
 	// byQuota says that the tenant's quota bounds the disk's size, and not the host's room.
@@ -77,9 +80,9 @@ func (s routes) importFile(ctx context.Context, in *diskUpload) (*frame.Reply[cl
 	if _, _, err := in.Hold(); err != nil {
 		return nil, err
 	}
-	i := &importing{Caller: c, edit: &state.ImportDisk{VM: view.VMRef(in.VM), Upload: upload}, upload: bulk.UploadRequest{Upload: upload, Tenant: c.Tenant}}
+	i := &importing{Caller: c, edit: &change.ImportDisk{VM: view.VMRef(in.VM), Upload: upload}, upload: bulk.UploadRequest{Upload: upload, Tenant: c.Tenant}}
 	var answered bool
-	err := s.Read(ctx, func(st *state.State) error {
+	err := s.Read(ctx, func(st *store.View) error {
 		answered = c.Attempt != nil && st.Answered(c.Token, c.Attempt.Key)
 		if answered {
 			return nil
@@ -103,17 +106,17 @@ func (s routes) importFile(ctx context.Context, in *diskUpload) (*frame.Reply[cl
 }
 
 // plan finds the host, and the most that the file may hold. What the log would refuse of any file is refused before the file is sent.
-func (i *importing) plan(st *state.State, in *diskUpload) error {
+func (i *importing) plan(st *store.View, in *diskUpload) error {
 	v, err := view.FindVM(i.Caller, st, in.VM)
 	if err != nil {
 		return err
 	}
-	i.edit.VM, i.edit.Host = state.VMRef{ID: v.ID}, v.Host
+	i.edit.VM, i.edit.Host = model.VMRef{ID: v.ID}, v.Host
 	change, err := importChange(i.Caller, &in.Editing, i.edit)
 	if err != nil {
 		return err
 	}
-	if _, refusal := (&state.Command{At: i.Server.Now(), Actor: i.Token.ID, Change: change}).DryRun(st); refusal != nil {
+	if _, refusal := (&apply.Command{At: i.Server.Now(), Actor: i.Token.ID, Change: change}).DryRun(st); refusal != nil {
 		return refusal
 	}
 	largestMiB, byQuota := st.LargestImport(v)
@@ -149,7 +152,7 @@ func (i *importing) send(ctx context.Context) error {
 // commit has the host discard its disk if the log will not take that.
 func (i *importing) commit(ctx context.Context, in *edits.Editing) (*frame.Reply[client.Change], error) {
 	out, err := commitImport(ctx, i.Server, in, i.edit)
-	if _, refused := errors.AsType[*state.Error](err); refused || client.CodeOf(err) == client.CodeOverloaded {
+	if _, refused := errors.AsType[*model.Error](err); refused || client.CodeOf(err) == client.CodeOverloaded {
 		ctx, cancel := context.WithTimeout(ctx, bulk.ConnectTimeout)
 		defer cancel()
 		_ = i.host.Call(ctx, bulk.DiscardPath, i.edit.Upload, nil, new(struct{})) // The host drops it by itself, only later.
@@ -196,21 +199,21 @@ func (s routes) importKeptDisk(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	return commitImport(ctx, s.Server, &in.Editing, &state.ImportDisk{VM: view.VMRef(in.VM), Kept: disk})
+	return commitImport(ctx, s.Server, &in.Editing, &change.ImportDisk{VM: view.VMRef(in.VM), Kept: disk})
 }
 
-func importChange(c *frame.Caller, in *edits.Editing, edit *state.ImportDisk) (*state.Change, error) {
+func importChange(c *frame.Caller, in *edits.Editing, edit *change.ImportDisk) (*change.Change, error) {
 	version, err := view.ParseETag(view.WithoutVMMark(in.IfMatch))
-	return &state.Change{Tenant: c.Tenant, Edits: []state.Edit{{ImportDisk: edit, IfVersion: version}}}, err
+	return &change.Change{Tenant: c.Tenant, Edits: []change.Edit{{ImportDisk: edit, IfVersion: version}}}, err
 }
 
-func commitImport(ctx context.Context, s *frame.Server, in *edits.Editing, edit *state.ImportDisk) (*frame.Reply[client.Change], error) {
+func commitImport(ctx context.Context, s *frame.Server, in *edits.Editing, edit *change.ImportDisk) (*frame.Reply[client.Change], error) {
 	c := frame.CallerOf(ctx)
 	change, err := importChange(c, in, edit)
 	if err != nil {
 		return nil, err
 	}
-	return s.Commit(ctx, in.Waiting, &state.Command{Change: change}, func(r *state.Result) (frame.Goal, []client.EditResult) {
+	return s.Commit(ctx, in.Waiting, &apply.Command{Change: change}, func(r *model.Result) (frame.Goal, []client.EditResult) {
 		return frame.Goal{Tenant: c.Tenant}, []client.EditResult{{VM: client.VMID(r.Handled[0].String())}}
 	})
 }

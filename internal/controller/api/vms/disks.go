@@ -8,7 +8,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -33,9 +35,9 @@ func (s routes) diskRoutes() {
 	frame.Route(s.Server, frame.Op("delete-disk", "DELETE /v1/disks/{disk}", frame.Operators, "Have a kept disk deleted"),
 		func(ctx context.Context, in *OnDisk) (*struct{}, error) { return s.deleteDisk(ctx, in.Disk, 0) })
 	frame.Route(s.Server, frame.Op("cut-power-on-disk", "POST /v1/disks/{disk}/cut-power", frame.Operators, "Have the power cut of a guest that still runs on a kept disk"),
-		s.onDisk(func(disk id.Disk) *state.Command { return &state.Command{CutPowerOnDisk: disk} }))
+		s.onDisk(func(disk id.Disk) *apply.Command { return &apply.Command{CutPowerOnDisk: disk} }))
 	frame.Route(s.Server, frame.Op("accept-disk", "POST /v1/disks/{disk}/accept", frame.Operators, "Let a VM go on with an old copy of its disk, without its later writes"),
-		s.onDisk(func(disk id.Disk) *state.Command { return &state.Command{AcceptDisk: disk} }))
+		s.onDisk(func(disk id.Disk) *apply.Command { return &apply.Command{AcceptDisk: disk} }))
 }
 
 // listDisks pages by VM, so a page may hold fewer disks than its limit, or more. Those of deleted VMs end the last page.
@@ -43,9 +45,9 @@ func (s routes) listDisks(ctx context.Context, in *struct {
 	frame.InTenant
 	frame.Paged
 }) (*frame.Reply[client.Page[client.Disk]], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Disk], error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Disk], error) {
 		vms := st.VMs(c.Tenant, in.Last, in.Limit, nil)
-		found := state.Page[*state.Disk]{Next: vms.Next}
+		found := model.Page[*model.Disk]{Next: vms.Next}
 		for _, v := range vms.Items {
 			for _, disk := range [...]id.Disk{v.Disk, v.NextDisk} {
 				if d := st.Disk(disk); d != nil {
@@ -66,18 +68,18 @@ func (s routes) listAllDisks(ctx context.Context, in *struct {
 	Host  client.HostID    `query:"host" doc:"Only those on this host, by id or name."`
 	State client.DiskState `query:"state" enum:"new,ready,staged,kept,deleting"`
 }) (*frame.Reply[client.Page[client.Disk]], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (_ client.Page[client.Disk], err error) {
-		var on state.Host
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (_ client.Page[client.Disk], err error) {
+		var on model.Host
 		if in.Host != "" {
 			on, err = view.FindHost(st, in.Host)
 		}
-		keep := func(d *state.Disk) bool { return in.State == "" || view.DiskStates[d.State] == in.State }
+		keep := func(d *model.Disk) bool { return in.State == "" || view.DiskStates[d.State] == in.State }
 		return diskPage(c, st, st.Disks(on.ID, in.Last, in.Limit, keep)), err
 	})
 }
 
-func diskPage(c *frame.Caller, st *state.State, p state.Page[*state.Disk]) client.Page[client.Disk] {
-	return frame.Page(c, st, p, func(d *state.Disk) client.Disk { return view.Disk(c, st, d) })
+func diskPage(c *frame.Caller, st *store.View, p model.Page[*model.Disk]) client.Page[client.Disk] {
+	return frame.Page(c, st, p, func(d *model.Disk) client.Disk { return view.Disk(c, st, d) })
 }
 
 // OnDisk is a write to a disk by its id.
@@ -91,12 +93,12 @@ func (s routes) deleteDisk(ctx context.Context, ref client.DiskID, of id.Tenant)
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.Submit(ctx, &state.Command{DeleteDisk: &state.DeleteDisk{Disk: disk, Tenant: of}})
+	_, err = s.Submit(ctx, &apply.Command{DeleteDisk: &apply.DeleteDisk{Disk: disk, Tenant: of}})
 	return nil, err
 }
 
 // onDisk handles a route whose command needs only the disk's id.
-func (s routes) onDisk(command func(id.Disk) *state.Command) func(context.Context, *OnDisk) (*struct{}, error) {
+func (s routes) onDisk(command func(id.Disk) *apply.Command) func(context.Context, *OnDisk) (*struct{}, error) {
 	return func(ctx context.Context, in *OnDisk) (*struct{}, error) {
 		disk, err := parseDisk(in.Disk)
 		if err == nil {
@@ -114,8 +116,8 @@ func parseDisk(ref client.DiskID) (id.Disk, error) {
 	return disk, nil
 }
 
-func StoreProblems(st *state.State, fleet rollout.Overview) []string {
-	return ProblemsByCause(st, fleet, "no new guest can start", func(h *state.Host) string {
+func StoreProblems(st *store.View, fleet rollout.Overview) []string {
+	return ProblemsByCause(st, fleet, "no new guest can start", func(h *model.Host) string {
 		cause := h.StoreProblem()
 		if cause != "" && h.Store.Lost {
 			cause += " (mount it; if it is gone for good, run `palisade host update HOST --accept-store`)"
@@ -125,7 +127,7 @@ func StoreProblems(st *state.State, fleet rollout.Overview) []string {
 }
 
 // ProblemsByCause names the live hosts on which something fails, together where they have one cause.
-func ProblemsByCause(st *state.State, fleet rollout.Overview, what string, causeOn func(*state.Host) string) (problems []string) {
+func ProblemsByCause(st *store.View, fleet rollout.Overview, what string, causeOn func(*model.Host) string) (problems []string) {
 	const causesShown = 5
 	var causes []string
 	hosts := map[string][]string{}

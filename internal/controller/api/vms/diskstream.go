@@ -12,7 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
@@ -46,7 +47,7 @@ func (s routes) diskStreamRoutes() {
 }
 
 // diskHost is a host to call about its disks.
-func diskHost(s *frame.Server, st *state.State, h id.Host) (bulk.Peer, error) {
+func diskHost(s *frame.Server, st *store.View, h id.Host) (bulk.Peer, error) {
 	addr, key, up := st.DiskServer(h)
 	if !up || s.Opts.DiskTLS == nil {
 		return bulk.Peer{}, frame.Fail(client.CodeHostUnreachable, "", "the disk's host is down, or lacks its store")
@@ -71,7 +72,7 @@ func hostRefusal(c *frame.Caller, err error) *client.Error {
 }
 
 func (s routes) exportDisk(ctx context.Context, in *view.VMRead) (*huma.StreamResponse, error) {
-	return s.export(ctx, func(st *state.State, c *frame.Caller) (*state.Disk, error) {
+	return s.export(ctx, func(st *store.View, c *frame.Caller) (*model.Disk, error) {
 		v, err := view.FindVM(c, st, in.VM)
 		if err != nil {
 			return nil, err
@@ -90,7 +91,7 @@ func (s routes) exportDisk(ctx context.Context, in *view.VMRead) (*huma.StreamRe
 func (s routes) exportKeptDisk(ctx context.Context, in *struct {
 	Disk client.DiskID `path:"disk"`
 }) (*huma.StreamResponse, error) {
-	return s.export(ctx, func(st *state.State, _ *frame.Caller) (*state.Disk, error) {
+	return s.export(ctx, func(st *store.View, _ *frame.Caller) (*model.Disk, error) {
 		disk, err := parseDisk(in.Disk)
 		if err != nil {
 			return nil, err
@@ -103,11 +104,11 @@ func (s routes) exportKeptDisk(ctx context.Context, in *struct {
 	})
 }
 
-func (s routes) export(ctx context.Context, find func(*state.State, *frame.Caller) (*state.Disk, error)) (*huma.StreamResponse, error) {
+func (s routes) export(ctx context.Context, find func(*store.View, *frame.Caller) (*model.Disk, error)) (*huma.StreamResponse, error) {
 	c := frame.CallerOf(ctx)
-	var disk *state.Disk
+	var disk *model.Disk
 	var host bulk.Peer
-	err := s.Read(ctx, func(st *state.State) (err error) {
+	err := s.Read(ctx, func(st *store.View) (err error) {
 		disk, err = find(st, c)
 		if err != nil {
 			return err
@@ -138,7 +139,7 @@ func (s routes) export(ctx context.Context, find func(*state.State, *frame.Calle
 }
 
 // mayGoOnExporting refuses a disk that has left the caller's reach. One that is being deleted has no room reserved, which its open file would hold.
-func mayGoOnExporting(c *frame.Caller, st *state.State, disk id.Disk) error {
+func mayGoOnExporting(c *frame.Caller, st *store.View, disk id.Disk) error {
 	d := st.Disk(disk)
 	if d == nil || d.State == vm.DiskDeleting {
 		return frame.Fail(client.CodeConflict, "", "the disk has been deleted")
@@ -156,7 +157,7 @@ func relayOut(c *frame.Caller, from io.Reader, disk id.Disk) error {
 	}
 	body := &relay{
 		Caller: c, from: from, extend: func() { c.Answer.Allow(relayIdle) },
-		allowed: func(st *state.State) error { return mayGoOnExporting(c, st, disk) },
+		allowed: func(st *store.View) error { return mayGoOnExporting(c, st, disk) },
 	}
 	_, err := io.CopyBuffer(struct{ io.Writer }{c.Answer.ResponseWriter}, body, make([]byte, relayBuffer))
 	return err
@@ -166,7 +167,7 @@ func relayOut(c *frame.Caller, from io.Reader, disk id.Disk) error {
 type relay struct {
 	*frame.Caller
 	extend  func()
-	allowed func(*state.State) error
+	allowed func(*store.View) error
 	from    io.Reader
 	checked time.Time
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 func (s routes) floatingRoutes() {
@@ -17,8 +18,8 @@ func (s routes) floatingRoutes() {
 			frame.InTenant
 			frame.Paged
 		}) (*frame.Reply[client.Page[client.FloatingAddress]], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.FloatingAddress], error) {
-				return frame.Page(c, st, st.FloatingAddrs(c.Tenant, in.Last, in.Limit), func(f *state.Floating) client.FloatingAddress { return describeFloating(st, f) }), nil
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.FloatingAddress], error) {
+				return frame.Page(c, st, st.FloatingAddrs(c.Tenant, in.Last, in.Limit), func(f *model.Floating) client.FloatingAddress { return describeFloating(st, f) }), nil
 			})
 		})
 	frame.Route(s.Server, frame.Op("get-floating-address", "GET "+one, frame.Members, "Read a floating address"), s.getFloating)
@@ -57,7 +58,7 @@ func (s routes) getFloating(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.FloatingAddress, error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.FloatingAddress, error) {
 		f := st.FindFloating(a)
 		if f == nil || f.Tenant != c.Tenant {
 			return client.FloatingAddress{}, frame.Fail(client.CodeNotFound, "address", "the tenant has no floating address %s", a)
@@ -66,7 +67,7 @@ func (s routes) getFloating(ctx context.Context, in *struct {
 	})
 }
 
-func describeFloating(st *state.State, f *state.Floating) client.FloatingAddress {
+func describeFloating(st *store.View, f *model.Floating) client.FloatingAddress {
 	out := client.FloatingAddress{Address: f.Addr.String(), Pool: st.PoolOf(f).String(), Taken: st.Calendar().Date(f.Taken).Time(), Pending: st.Moving(f)}
 	if v := st.Holder(f.Addr); v != nil {
 		out.VM, out.VMName = client.VMID(v.ID.String()), v.Name

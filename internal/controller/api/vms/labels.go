@@ -6,7 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
@@ -34,12 +34,12 @@ func parseLabelFilter(params []string) (filter labelFilter, _ error) {
 	count := 0
 	for _, text := range params {
 		term, parts := labelTerm{whole: parseWantedLabel(text)}, strings.Count(text, ",")+1
-		if parts > state.MaxLabels && term.whole.hasValue && !strings.Contains(term.whole.key, ",") && len(term.whole.value) <= state.MaxTextLength {
+		if parts > model.MaxLabels && term.whole.hasValue && !strings.Contains(term.whole.key, ",") && len(term.whole.value) <= model.MaxTextLength {
 			parts = 1 // no VM has so many labels, but one may have this value
 		}
 		count += parts
-		if count > state.MaxLabels {
-			return nil, frame.Fail(client.CodeInvalid, "label", "a VM has at most %d labels, so ask for no more than that", state.MaxLabels)
+		if count > model.MaxLabels {
+			return nil, frame.Fail(client.CodeInvalid, "label", "a VM has at most %d labels, so ask for no more than that", model.MaxLabels)
 		}
 		if parts > 1 {
 			for part := range strings.SplitSeq(text, ",") {
@@ -51,7 +51,7 @@ func parseLabelFilter(params []string) (filter labelFilter, _ error) {
 	return filter, nil
 }
 
-func (f labelFilter) keeps(v *state.VM) bool {
+func (f labelFilter) keeps(v *model.VM) bool {
 	lacks := func(l wantedLabel) bool { return !l.isOn(v) }
 	return !slices.ContainsFunc(f, func(t labelTerm) bool {
 		return lacks(t.whole) && (t.parts == nil || slices.ContainsFunc(t.parts, lacks))
@@ -59,7 +59,7 @@ func (f labelFilter) keeps(v *state.VM) bool {
 }
 
 // isOn matches as names are matched. Keys are ASCII, so those of other lengths differ.
-func (l wantedLabel) isOn(v *state.VM) bool {
+func (l wantedLabel) isOn(v *model.VM) bool {
 	for key, value := range v.Labels {
 		if len(key) == len(l.key) && strings.EqualFold(key, l.key) && (!l.hasValue || strings.EqualFold(value, l.value)) {
 			return true

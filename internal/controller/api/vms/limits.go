@@ -8,7 +8,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 func (s routes) limitRoutes() {
@@ -22,7 +23,7 @@ func (s routes) limitRoutes() {
 		})
 	frame.Route(s.Server, frame.Op("get-default-limits", "GET /v1/default-limits", frame.Operators, "Read the limits of VMs that have none of their own"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.Limits], error) {
-			return frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (client.Limits, error) {
+			return frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (client.Limits, error) {
 				return view.PresentLimits(st.DefaultLimits()), nil
 			})
 		})
@@ -33,10 +34,10 @@ func (s routes) setDefaultLimits(ctx context.Context, in *struct {
 	frame.Keyed
 	Body client.LimitsPatch
 }) (*frame.Reply[client.Limits], error) {
-	if _, err := s.Submit(ctx, &state.Command{DefaultLimits: new(compile.Limits(in.Body))}); err != nil {
+	if _, err := s.Submit(ctx, &apply.Command{DefaultLimits: new(compile.Limits(in.Body))}); err != nil {
 		return nil, err
 	}
 	out := new(frame.Reply[client.Limits])
-	s.Backend.Peek(func(st *state.State) { out.Body = view.PresentLimits(st.DefaultLimits()) })
+	s.Backend.Peek(func(st *store.View) { out.Body = view.PresentLimits(st.DefaultLimits()) })
 	return out, nil
 }

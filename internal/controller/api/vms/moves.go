@@ -10,7 +10,8 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
 )
@@ -29,16 +30,16 @@ func (s routes) listMoves(ctx context.Context, in *struct {
 	frame.Paged
 	Host client.HostID `query:"host" doc:"Only those that leave or reach this host, by id or name."`
 }) (*frame.Reply[client.Page[client.Move]], error) {
-	var staged []*state.Disk
+	var staged []*model.Disk
 	targets := map[id.Host]bulk.Peer{}
-	out, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (_ client.Page[client.Move], err error) {
-		var of state.Host
+	out, err := frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (_ client.Page[client.Move], err error) {
+		var of model.Host
 		if in.Host != "" {
 			of, err = view.FindHost(st, in.Host)
 		}
 		found := st.Copies(of.ID, in.Last, in.Limit)
 		staged = found.Items
-		return frame.Page(c, st, found, func(d *state.Disk) client.Move {
+		return frame.Page(c, st, found, func(d *model.Disk) client.Move {
 			move := describeMove(st, d)
 			busy := move.Step == client.MovePreparing || move.Step == client.MoveCopying || move.Step == client.MoveMirroring
 			if peer, err := diskHost(s.Server, st, d.Host); err == nil && busy && len(targets) < maxHostsAsked {
@@ -65,12 +66,12 @@ func (s routes) listMoves(ctx context.Context, in *struct {
 	return out, nil
 }
 
-func describeMove(st *state.State, d *state.Disk) client.Move {
+func describeMove(st *store.View, d *model.Disk) client.Move {
 	v := st.FindVM(d.VM)
 	tenant, _ := st.Tenant(v.Tenant)
-	step := map[state.TransferStep]client.MoveStep{
-		state.TransferPreparing: client.MovePreparing, state.TransferStopping: client.MoveStopping, state.TransferCopying: client.MoveCopying,
-		state.TransferBinding: client.MoveBinding, state.TransferMirroring: client.MoveMirroring, state.TransferRecalling: client.MoveRecalling,
+	step := map[model.TransferStep]client.MoveStep{
+		model.TransferPreparing: client.MovePreparing, model.TransferStopping: client.MoveStopping, model.TransferCopying: client.MoveCopying,
+		model.TransferBinding: client.MoveBinding, model.TransferMirroring: client.MoveMirroring, model.TransferRecalling: client.MoveRecalling,
 	}[v.Transfer.Step]
 	if step == client.MovePreparing && d.Prepared {
 		step = client.MoveQueued

@@ -15,7 +15,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -48,7 +50,7 @@ func (s routes) console(ctx context.Context, in *struct {
 }) (*huma.StreamResponse, error) {
 	c := frame.CallerOf(ctx)
 	session := &consoleSession{Caller: c, wanted: bulk.ConsoleRequest{Replay: in.Replay}}
-	err := s.Read(ctx, func(st *state.State) error {
+	err := s.Read(ctx, func(st *store.View) error {
 		v, err := view.FindVM(c, st, in.VM)
 		if err != nil {
 			return err
@@ -82,7 +84,7 @@ func (s routes) console(ctx context.Context, in *struct {
 	}}, nil
 }
 
-func consoleHostDown(v *state.VM) error {
+func consoleHostDown(v *model.VM) error {
 	return frame.Fail(client.CodeHostUnreachable, "", "the host of VM %s is down, or lacks its store", v.Name)
 }
 
@@ -101,13 +103,13 @@ func upgrade(c *frame.Caller) *websocket.Conn {
 const lateEnd = time.Second
 
 // logConsoleEnd tries at least once, and then until ctx ends. If the controller stops first, its next run logs the end. ended may be zero.
-func logConsoleEnd(ctx context.Context, s *frame.Server, end state.CloseConsole, ended state.Time) {
+func logConsoleEnd(ctx context.Context, s *frame.Server, end model.CloseConsole, ended model.Time) {
 	for began := time.Now(); ; {
 		if time.Since(began) >= lateEnd {
 			end.Ended = ended
 		}
 		attempt, cancel := context.WithTimeout(context.WithoutCancel(ctx), frame.QuorumTimeout)
-		_, err := s.Backend.Submit(attempt, &state.Command{CloseConsole: new(end)})
+		_, err := s.Backend.Submit(attempt, &apply.Command{CloseConsole: new(end)})
 		cancel()
 		if err == nil || pause.For(ctx, lateEnd) != nil {
 			return
@@ -116,8 +118,8 @@ func logConsoleEnd(ctx context.Context, s *frame.Server, end state.CloseConsole,
 }
 
 // awaitFresh is ReadFresh, repeated until there is a quorum. It returns nil if ctx ends first.
-func awaitFresh(ctx context.Context, s *frame.Server) (fresh *state.State) {
-	for s.ReadFresh(ctx, func(st *state.State) { fresh = st }) != nil {
+func awaitFresh(ctx context.Context, s *frame.Server) (fresh *store.View) {
+	for s.ReadFresh(ctx, func(st *store.View) { fresh = st }) != nil {
 		if pause.For(ctx, lateEnd) != nil {
 			return nil
 		}
@@ -126,13 +128,13 @@ func awaitFresh(ctx context.Context, s *frame.Server) (fresh *state.State) {
 }
 
 // endIfOpened follows an opening that got no answer, and that the log may have all the same.
-func endIfOpened(ctx context.Context, s *frame.Server, open *state.OpenConsole) {
+func endIfOpened(ctx context.Context, s *frame.Server, open *apply.OpenConsole) {
 	st := awaitFresh(ctx, s)
 	if st == nil {
 		return
 	}
 	if v := st.FindVM(open.VM); v != nil && v.Console != nil && v.Console.Relay == open.Relay {
-		logConsoleEnd(ctx, s, state.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: v.Console.Opened, Why: "it never began, since its controller lost its quorum"}, 0)
+		logConsoleEnd(ctx, s, model.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: v.Console.Opened, Why: "it never began, since its controller lost its quorum"}, 0)
 	}
 }
 

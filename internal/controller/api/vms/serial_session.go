@@ -16,7 +16,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -59,8 +61,8 @@ func hostLost() error {
 func (s *consoleSession) run(ctx context.Context, viewer *websocket.Conn) {
 	s.viewer, s.taken = viewer, make(chan struct{}, 1)
 	viewer.SetReadLimit(-1) // A message is passed on in parts.
-	open := &state.OpenConsole{Tenant: s.Tenant, VM: s.wanted.VM, Relay: state.ConsoleRelay{Controller: s.Server.Opts.Name, Run: s.Server.Consoles.Run, Attempt: rand.Uint64()}}
-	opened, err := s.Server.Submit(ctx, &state.Command{OpenConsole: open})
+	open := &apply.OpenConsole{Tenant: s.Tenant, VM: s.wanted.VM, Relay: model.ConsoleRelay{Controller: s.Server.Opts.Name, Run: s.Server.Consoles.Run, Attempt: rand.Uint64()}}
+	opened, err := s.Server.Submit(ctx, &apply.Command{OpenConsole: open})
 	if err != nil {
 		s.dismiss(whyEnded(err))
 		if client.CodeOf(err) == client.CodeUnavailable {
@@ -74,11 +76,11 @@ func (s *consoleSession) run(ctx context.Context, viewer *websocket.Conn) {
 	defer parts.Wait()
 	why := whyEnded(s.relay(ctx, &parts))
 	parts.Go(func() { s.dismiss(why) })
-	logConsoleEnd(ctx, s.Server, state.CloseConsole{Tenant: s.Tenant, VM: s.wanted.VM, Opened: opened.Version, Why: why.Message}, s.Server.Now())
+	logConsoleEnd(ctx, s.Server, model.CloseConsole{Tenant: s.Tenant, VM: s.wanted.VM, Opened: opened.Version, Why: why.Message}, s.Server.Now())
 }
 
 func whyEnded(err error) *client.Error {
-	if refusal, ok := errors.AsType[*state.Error](err); ok {
+	if refusal, ok := errors.AsType[*model.Error](err); ok {
 		return frame.FromState(refusal)
 	}
 	if why, ok := errors.AsType[*client.Error](err); ok {
@@ -130,7 +132,7 @@ func (s *consoleSession) connect(ctx context.Context) (err error) {
 }
 
 // judge says why the session may not go on in a state.
-func (s *consoleSession) judge(st *state.State) error {
+func (s *consoleSession) judge(st *store.View) error {
 	token, refusal := s.TokenOf(st, false)
 	if refusal != nil && refusal.Code == client.CodeUnavailable {
 		return refusal
@@ -156,12 +158,12 @@ func (s *consoleSession) judge(st *state.State) error {
 // mayPass comes before any byte passes either way. Once the lease has lapsed, it waits for a quorum for as long as an election may take.
 func (s *consoleSession) mayPass(ctx context.Context) (err error) {
 	if asked := time.Since(s.Began); asked >= time.Duration(s.leasedUntil.Load()) {
-		if s.Server.ReadFresh(ctx, func(*state.State) {}) != nil {
+		if s.Server.ReadFresh(ctx, func(*store.View) {}) != nil {
 			return frame.Fail(client.CodeUnavailable, "", "the controller reaches no quorum, and so cannot tell that the token still holds: open the console again")
 		}
 		s.leasedUntil.Store(int64(asked + consoleLease))
 	}
-	s.Server.Backend.Peek(func(st *state.State) { err = s.judge(st) })
+	s.Server.Backend.Peek(func(st *store.View) { err = s.judge(st) })
 	return err
 }
 

@@ -13,7 +13,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -38,7 +41,7 @@ func (s routes) snapshotRoutes() {
 	frame.Route(s.Server, frame.Op("set-snapshot-repository", "PUT /v1/snapshot-repository", frame.Operators, "Name the bucket or the folder for snapshots, or give it new keys"), s.setRepository)
 }
 
-func describeSnapshot(st *state.State, s *state.DiskSnapshot) client.Snapshot {
+func describeSnapshot(st *store.View, s *model.DiskSnapshot) client.Snapshot {
 	var groups []client.GroupID
 	for _, g := range s.Groups {
 		groups = append(groups, client.GroupID(g.String()))
@@ -56,20 +59,20 @@ func (s routes) listSnapshots(ctx context.Context, in *struct {
 	frame.Ordered
 	VM client.VMID `query:"vm" maxLength:"100" doc:"Only those of this VM. A name also matches those of the VMs that had it then."`
 }) (*frame.Reply[client.Page[client.Snapshot]], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.Snapshot], error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Snapshot], error) {
 		of := view.VMRef(in.VM)
 		if v := st.VM(c.Tenant, of); v != nil {
 			of.ID = v.ID
 		}
-		keep := func(s *state.DiskSnapshot) bool {
+		keep := func(s *model.DiskSnapshot) bool {
 			return in.VM == "" || s.VM == of.ID || fold.Text(s.VMName) == of.Name
 		}
-		return frame.Page(c, st, in.Lists(st).DiskSnapshots(c.Tenant, in.Last, in.Limit, keep), func(s *state.DiskSnapshot) client.Snapshot { return describeSnapshot(st, s) }), nil
+		return frame.Page(c, st, in.Lists(st).DiskSnapshots(c.Tenant, in.Last, in.Limit, keep), func(s *model.DiskSnapshot) client.Snapshot { return describeSnapshot(st, s) }), nil
 	})
 }
 
 func (s routes) getSnapshot(ctx context.Context, in *InSnapshot) (*frame.Reply[client.Snapshot], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Snapshot, error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Snapshot, error) {
 		if found := st.DiskSnapshot(c.Tenant, compile.SnapshotRef(in.Snapshot)); found != nil {
 			return describeSnapshot(st, found), nil
 		}
@@ -82,26 +85,26 @@ func (s routes) createSnapshot(ctx context.Context, in *struct {
 	frame.Keyed
 	Body client.SnapshotSpec
 }) (*frame.Reply[client.Snapshot], error) {
-	return s.writeSnapshot(ctx, &state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: frame.CallerOf(ctx).Tenant, VM: view.VMRef(in.Body.VM), Name: in.Body.Name}})
+	return s.writeSnapshot(ctx, &apply.Command{CreateSnapshot: &apply.CreateSnapshot{Tenant: frame.CallerOf(ctx).Tenant, VM: view.VMRef(in.Body.VM), Name: in.Body.Name}})
 }
 
 func (s routes) deleteSnapshot(ctx context.Context, in *struct {
 	InSnapshot
 	frame.Keyed
 }) (*frame.Reply[client.Snapshot], error) {
-	return s.writeSnapshot(ctx, &state.Command{DeleteSnapshot: &state.DeleteSnapshot{Tenant: frame.CallerOf(ctx).Tenant, Snapshot: compile.SnapshotRef(in.Snapshot)}})
+	return s.writeSnapshot(ctx, &apply.Command{DeleteSnapshot: &apply.DeleteSnapshot{Tenant: frame.CallerOf(ctx).Tenant, Snapshot: compile.SnapshotRef(in.Snapshot)}})
 }
 
 // writeSnapshot answers with the command's snapshot as it is now. Of one that is gone already, only the id is known.
-func (s routes) writeSnapshot(ctx context.Context, cmd *state.Command) (*frame.Reply[client.Snapshot], error) {
+func (s routes) writeSnapshot(ctx context.Context, cmd *apply.Command) (*frame.Reply[client.Snapshot], error) {
 	result, err := s.Submit(ctx, cmd)
 	if err != nil {
 		return nil, err
 	}
 	tenant, name := frame.CallerOf(ctx).Tenant, result.Snapshot.String()
 	out := &frame.Reply[client.Snapshot]{Body: client.Snapshot{ID: client.SnapshotID(name), Tenant: client.TenantID(tenant.String()), Name: name, State: client.SnapshotDeleting}}
-	s.Backend.Peek(func(st *state.State) {
-		if found := st.DiskSnapshot(tenant, state.SnapshotRef{ID: result.Snapshot}); found != nil {
+	s.Backend.Peek(func(st *store.View) {
+		if found := st.DiskSnapshot(tenant, model.SnapshotRef{ID: result.Snapshot}); found != nil {
 			out.Body = describeSnapshot(st, found)
 		}
 	})
@@ -116,11 +119,11 @@ func (s routes) restoreVM(ctx context.Context, in *struct {
 	if in.Body.Snapshot == "" {
 		return nil, frame.Fail(client.CodeInvalid, "snapshot", "name the snapshot to restore")
 	}
-	return commitImport(ctx, s.Server, &in.Editing, &state.ImportDisk{VM: view.VMRef(in.VM), Snapshot: compile.SnapshotRef(in.Body.Snapshot)})
+	return commitImport(ctx, s.Server, &in.Editing, &change.ImportDisk{VM: view.VMRef(in.VM), Snapshot: compile.SnapshotRef(in.Body.Snapshot)})
 }
 
 func (s routes) getRepository(ctx context.Context, _ *struct{}) (*frame.Reply[client.Repository], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, _ *frame.Caller) (client.Repository, error) {
+	return frame.Show(ctx, s.Server, func(st *store.View, _ *frame.Caller) (client.Repository, error) {
 		if st.Repository().Version == 0 {
 			return client.Repository{}, frame.Fail(client.CodeNotFound, "", "the cluster has no place for snapshots: name one with `palisade snapshot-repository set`")
 		}
@@ -128,8 +131,8 @@ func (s routes) getRepository(ctx context.Context, _ *struct{}) (*frame.Reply[cl
 	})
 }
 
-func withPlainSeries(r client.Repository, st *state.State) client.Repository {
-	var failed *state.Chore
+func withPlainSeries(r client.Repository, st *store.View) client.Repository {
+	var failed *model.Chore
 	if r.UnencryptedSeries, failed = st.PlainSeries(); failed != nil {
 		r.EncryptionProblem = failed.Series.Folder() + ": " + failed.Problem
 	}
@@ -137,7 +140,7 @@ func withPlainSeries(r client.Repository, st *state.State) client.Repository {
 }
 
 func (s routes) getSnapshotKey(ctx context.Context, _ *struct{}) (*frame.Reply[client.SnapshotKey], error) {
-	return frame.Show(ctx, s.Server, func(_ *state.State, c *frame.Caller) (client.SnapshotKey, error) {
+	return frame.Show(ctx, s.Server, func(_ *store.View, c *frame.Caller) (client.SnapshotKey, error) {
 		root, err := signing.RootKeyOf(s.Opts.Authority)
 		s.Opts.Log.Info("the key to the snapshots was read", "token", c.Token.ID)
 		return client.SnapshotKey{Key: root.Text()}, err
@@ -149,21 +152,21 @@ func (s routes) setRepository(ctx context.Context, in *struct {
 	Body client.RepositorySpec
 }) (*frame.Reply[client.Repository], error) {
 	at := vm.Location{Address: in.Body.Address, Region: in.Body.Region, AccessKey: in.Body.AccessKey, SecretKey: vm.Secret(in.Body.SecretKey)}
-	if _, err := s.Submit(ctx, &state.Command{SetRepository: &state.SetRepository{Location: at, Accept: in.Body.Accept}}); err != nil {
+	if _, err := s.Submit(ctx, &apply.Command{SetRepository: &apply.SetRepository{Location: at, Accept: in.Body.Accept}}); err != nil {
 		return nil, err
 	}
 	fleet, out := s.Backend.Fleet(), new(frame.Reply[client.Repository])
-	s.Backend.Peek(func(st *state.State) { out.Body = withPlainSeries(describeRepository(st, fleet), st) })
+	s.Backend.Peek(func(st *store.View) { out.Body = withPlainSeries(describeRepository(st, fleet), st) })
 	return out, nil
 }
 
-func describeRepository(st *state.State, fleet rollout.Overview) client.Repository {
+func describeRepository(st *store.View, fleet rollout.Overview) client.Repository {
 	at := st.Repository().Location
 	out := client.Repository{Address: at.Address, Region: at.Region, AccessKey: at.AccessKey}
 	if at.Address == "" {
 		return out
 	}
-	unreached := ProblemsByCause(st, fleet, "no snapshot can be taken or restored", func(h *state.Host) string {
+	unreached := ProblemsByCause(st, fleet, "no snapshot can be taken or restored", func(h *model.Host) string {
 		found := st.RepositoryStatus(h)
 		switch {
 		case h.Kind != vm.Guests || h.Store.Lost || found.ReadOnly:
@@ -177,7 +180,7 @@ func describeRepository(st *state.State, fleet rollout.Overview) client.Reposito
 		}
 		return ""
 	})
-	readOnly := ProblemsByCause(st, fleet, "snapshots can be restored, but may fail to be taken or deleted,", func(h *state.Host) string {
+	readOnly := ProblemsByCause(st, fleet, "snapshots can be restored, but may fail to be taken or deleted,", func(h *model.Host) string {
 		if found := st.RepositoryStatus(h); h.Kind == vm.Guests && !h.Store.Lost && found.ReadOnly {
 			out.HostsFailing++
 			return found.Problem
@@ -189,7 +192,7 @@ func describeRepository(st *state.State, fleet rollout.Overview) client.Reposito
 }
 
 // SnapshotProblems also tells the operator of damage, which only they can keep from spreading.
-func SnapshotProblems(st *state.State, fleet rollout.Overview) []string {
+func SnapshotProblems(st *store.View, fleet rollout.Overview) []string {
 	const shown = 3
 	var damaged []string
 	for _, s := range st.NewlyDamaged(shown) {
@@ -203,8 +206,8 @@ func SnapshotProblems(st *state.State, fleet rollout.Overview) []string {
 		": check the repository, and then run `palisade snapshot-repository set` again")
 }
 
-func SnapshotGauges(st *state.State, fleet rollout.Overview, gauge view.GaugeFunc) {
-	for in := state.SnapshotCreating; in <= state.SnapshotDeleting; in++ {
+func SnapshotGauges(st *store.View, fleet rollout.Overview, gauge view.GaugeFunc) {
+	for in := model.SnapshotCreating; in <= model.SnapshotDeleting; in++ {
 		gauge("snapshots", "Snapshots of all tenants, by state.", float64(st.SnapshotCount(in)), prometheus.Labels{"state": in.String()})
 	}
 	gauge("hosts_without_snapshot_repository", "Hosts that do not reach the snapshot repository.", float64(describeRepository(st, fleet).HostsFailing), nil)

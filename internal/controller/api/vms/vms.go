@@ -7,7 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/edits"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -78,11 +79,11 @@ func (s routes) listVMs(ctx context.Context, in *struct {
 		return nil, err
 	}
 	zone, spreadGroup := fold.Text(in.Zone), fold.Text(in.SpreadGroup)
-	return frame.ShowVMs(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.VM], error) {
+	return frame.ShowVMs(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.VM], error) {
 		if len(labels) == 0 && in.State == "" && zone == "" && spreadGroup == "" {
 			return view.VMPage(c, st, in.Lists(st).VMs(c.Tenant, in.Last, in.Limit, nil)), c.Continues(st, &in.Paged)
 		}
-		keep := func(v *state.VM) bool {
+		keep := func(v *model.VM) bool {
 			if !labels.keeps(v) || zone != "" && zone != st.ZoneOf(v) || spreadGroup != "" && spreadGroup != v.Spread.Group {
 				return false
 			}
@@ -96,7 +97,7 @@ func (s routes) listVMs(ctx context.Context, in *struct {
 		}
 		// The filter looks at one full page of VMs at most, however few match, so a request costs the same in any tenant.
 		scanned := st.VMs(c.Tenant, in.Last, client.MaxPage, nil)
-		found := state.Page[*state.VM]{Next: scanned.Next}
+		found := model.Page[*model.VM]{Next: scanned.Next}
 		for i, v := range scanned.Items {
 			if len(found.Items) == in.Limit {
 				found.Next = st.VMs(c.Tenant, in.Last, i, nil).Next
@@ -111,8 +112,8 @@ func (s routes) listVMs(ctx context.Context, in *struct {
 }
 
 func (s routes) listFailedVMs(ctx context.Context, in *frame.OrderedList) (*frame.Reply[client.Page[client.FailedVM]], error) {
-	return frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.Page[client.FailedVM], error) {
-		return frame.Page(c, st, in.Lists(st).FailedVMs(in.Last, in.Limit), func(v *state.VM) client.FailedVM {
+	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.FailedVM], error) {
+		return frame.Page(c, st, in.Lists(st).FailedVMs(in.Last, in.Limit), func(v *model.VM) client.FailedVM {
 			t, _ := st.Tenant(v.Tenant)
 			return client.FailedVM{VM: view.VM(c, st, v), TenantName: t.Name}
 		}), nil
@@ -120,7 +121,7 @@ func (s routes) listFailedVMs(ctx context.Context, in *frame.OrderedList) (*fram
 }
 
 func (s routes) getVM(ctx context.Context, in *view.VMRead) (*view.Tagged[client.VM], error) {
-	out, err := frame.ShowVMs(ctx, s.Server, func(st *state.State, c *frame.Caller) (client.VM, error) {
+	out, err := frame.ShowVMs(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.VM, error) {
 		v, err := view.FindVM(c, st, in.VM)
 		if err != nil {
 			return client.VM{}, err
@@ -131,7 +132,7 @@ func (s routes) getVM(ctx context.Context, in *view.VMRead) (*view.Tagged[client
 }
 
 func (s routes) consoleLog(ctx context.Context, in *view.VMRead) (*frame.Reply[client.ConsoleLog], error) {
-	found, err := frame.Show(ctx, s.Server, func(st *state.State, c *frame.Caller) (*state.VM, error) { return view.FindVM(c, st, in.VM) })
+	found, err := frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (*model.VM, error) { return view.FindVM(c, st, in.VM) })
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,9 @@ package disks
 import (
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -42,11 +44,11 @@ type aim struct {
 }
 
 // stagesOf gives those that a VM's move from a host is at.
-func stagesOf(v *state.VM, from *host) (stages []string) {
+func stagesOf(v *model.VM, from *host) (stages []string) {
 	if v.Host != from.id {
 		stages = append(stages, "switched")
 	} else if v.Transfer.Step != 0 {
-		stages = append(stages, state.Transfer{Step: v.Transfer.Step}.String())
+		stages = append(stages, model.Transfer{Step: v.Transfer.Step}.String())
 	}
 	for _, h := range from.w.hosts {
 		for _, j := range h.busy {
@@ -62,7 +64,7 @@ func stagesOf(v *state.VM, from *host) (stages []string) {
 func (w *world) playAimedMove(first aim) {
 	w.create(pick(w, w.tenants), 0)
 	w.settle()
-	v := pick(w, slices.DeleteFunc(w.vms(), func(v *state.VM) bool { return v.Reported != vm.Running }))
+	v := pick(w, slices.DeleteFunc(w.vms(), func(v *model.VM) bool { return v.Reported != vm.Running }))
 	if v == nil {
 		return
 	}
@@ -74,11 +76,11 @@ func (w *world) playAimedMove(first aim) {
 	}
 	switch {
 	case first.stage == "stopping" || first.stage == "copying" || w.IntN(8) == 0:
-		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}}})
+		w.edit(v, "move", change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{ID: v.ID}}})
 	case w.IntN(2) == 0:
 		w.maintain(from)
 	default:
-		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}, Live: true}})
+		w.edit(v, "move", change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{ID: v.ID}, Live: true}})
 	}
 	if v = w.log.FindVM(v.ID); v.Transfer.To != 0 {
 		w.followMove(v, aims)
@@ -95,7 +97,7 @@ func (w *world) playAimedMove(first aim) {
 	w.deleteKeptDisk()
 }
 
-func (w *world) followMove(v *state.VM, aims []aim) {
+func (w *world) followMove(v *model.VM, aims []aim) {
 	ends := []*host{w.host(v.Host), w.host(v.Transfer.To)}
 	w.aiming = true
 	defer func() { w.aiming = false }()
@@ -108,8 +110,8 @@ func (w *world) followMove(v *state.VM, aims []aim) {
 			w.saw(aims[i].name+": "+aims[i].stage, h.name, v.ID)
 			aims[i].strike(h, v.ID)
 			aims, w.aiming = slices.Delete(aims, i, i+1), w.aiming && i > 0
-		case len(aims) > 0 && aims[0].stage == "recalling" && v.Transfer.Step == state.TransferMirroring && w.IntN(40) == 0:
-			w.edit(v, "interrupt", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}, Host: v.Host}})
+		case len(aims) > 0 && aims[0].stage == "recalling" && v.Transfer.Step == model.TransferMirroring && w.IntN(40) == 0:
+			w.edit(v, "interrupt", change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{ID: v.ID}, Host: v.Host}})
 		case v.NextDisk == 0:
 			left = min(left, steps/10)
 			fallthrough
@@ -131,10 +133,10 @@ func (w *world) checkForce() {
 			case d != nil && d.State == vm.DiskStaged && (w.host(v.Host).off || w.host(v.Host).cut): // Only its dead source could tell the log that it is here.
 				continue
 			case v != nil && v.Host == h.id:
-				w.edit(v, "force a guest off", state.Edit{StopVM: &state.VMRef{ID: v.ID}, Force: true})
+				w.edit(v, "force a guest off", change.Edit{StopVM: &model.VMRef{ID: v.ID}, Force: true})
 			default:
 				w.saw("asked: cut the power on a kept disk", g.disk.Disk)
-				w.apply(state.Command{CutPowerOnDisk: g.disk.Disk})
+				w.apply(apply.Command{CutPowerOnDisk: g.disk.Disk})
 			}
 			if w.rest(quietRounds); g.isUp() {
 				w.fail(Ends, "%s still runs %s, which is forced off", h.name, g.name)

@@ -22,7 +22,7 @@ func (h *host) isAmended() bool {
 }
 
 // amend follows each command.
-func (w *world) amend(result *state.Result) {
+func (w *world) amend(result *model.Result) {
 	for _, h := range w.hosts {
 		parts := slices.DeleteFunc(slices.Clone(result.Amended), func(part model.Amended) bool { return part.Host != h.id })
 		if len(parts) > 0 && h.isAmended() {

@@ -1,7 +1,7 @@
 package disks
 
 import (
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -54,8 +54,8 @@ func (w *world) fence(h *host) {
 		sessions = append(sessions, rollout.SessionRef{Host: h.id, Session: s.ID})
 	}
 	had, _ := w.log.Host(h.id)
-	w.apply(state.Command{Rollout: &rollout.Command{Fences: sessions}})
-	w.apply(state.Command{Rollout: &rollout.Command{Losses: sessions}})
+	w.apply(apply.Command{Rollout: &rollout.Command{Fences: sessions}})
+	w.apply(apply.Command{Rollout: &rollout.Command{Losses: sessions}})
 	w.saw("a host is fenced", h.name)
 	if has, _ := w.log.Host(h.id); has.VMs < had.VMs {
 		w.saw("a VM is moved unasked")
@@ -129,7 +129,7 @@ func (w *world) restore() {
 	newest := w.log.Ledger().Version()
 	w.load(pick(w, w.backups))
 	w.epoch, w.restoredAt = w.epoch+1, w.now.UnixNano()
-	w.apply(state.Command{Restore: &state.Restore{Epoch: w.epoch, AtLeast: newest, Revision: revision.Current}})
+	w.apply(apply.Command{Restore: &apply.Restore{Epoch: w.epoch, AtLeast: newest, Revision: revision.Current}})
 }
 
 // rollBack has the log forget a VM that has run, and issue its id again, to the other tenant and on the same host.

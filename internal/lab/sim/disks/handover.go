@@ -3,7 +3,9 @@ package disks
 import (
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -116,7 +118,7 @@ func (w *world) declareOff(h *host) {
 		return
 	}
 	for _, v := range w.vms() {
-		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
+		if v.Transfer.Step >= model.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
 			w.saw("a host is declared off in a handover", h.name, v.ID)
 			if v.Transfer.To == h.id { // The manual says that the VM then goes on with the source's disk.
 				w.truth.chosen[v.Disk] = w.truth.tick()
@@ -126,7 +128,7 @@ func (w *world) declareOff(h *host) {
 			}
 		}
 	}
-	w.apply(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}})
+	w.apply(apply.Command{DeclareHostOff: &apply.HostCommand{Host: h.id}})
 }
 
 // disturbHandover aims a fault at the few steps in which a guest stands still.
@@ -146,8 +148,8 @@ func (w *world) disturbHandover(x *handover) {
 		w.fence(h)
 	case 5:
 		if v := w.log.FindVM(x.guest.ID); v != nil {
-			ref := &state.VMRef{ID: v.ID}
-			w.edit(v, "interrupt", pick(w, []state.Edit{{StopVM: ref}, {RebootVM: ref}, {MoveVM: &state.MoveVM{VM: *ref, Host: v.Host}}}))
+			ref := &model.VMRef{ID: v.ID}
+			w.edit(v, "interrupt", pick(w, []change.Edit{{StopVM: ref}, {RebootVM: ref}, {MoveVM: &change.MoveVM{VM: *ref, Host: v.Host}}}))
 		}
 	case 6:
 		if x.stage == synced {
@@ -173,8 +175,8 @@ func (w *world) playHandover() {
 		return
 	}
 	w.settle()
-	if v := pick(w, slices.DeleteFunc(w.vms(), func(v *state.VM) bool { return v.Reported != vm.Running })); v != nil {
-		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}, Live: true}})
+	if v := pick(w, slices.DeleteFunc(w.vms(), func(v *model.VM) bool { return v.Reported != vm.Running })); v != nil {
+		w.edit(v, "move", change.Edit{MoveVM: &change.MoveVM{VM: model.VMRef{ID: v.ID}, Live: true}})
 	}
 	w.calm = 20
 	for i := 0; i < steps/2 && w.Violation == ""; i++ {

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
@@ -79,8 +80,8 @@ type guest struct {
 
 func (w *world) enrol(name string) *host {
 	h := &host{w: w, name: name, store: newVolume(id.Store(w.Uint64() | 1)), beneath: newVolume(0), guests: map[id.VM]*guest{}}
-	enrol := &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 16, MemoryMiB: 16 << 10}, Key: state.HashToken(name), Store: h.store.id}
-	h.id = w.apply(state.Command{EnrolHost: enrol}).Host
+	enrol := &apply.EnrolHost{Name: name, Capacity: model.Size{CPUs: 16, MemoryMiB: 16 << 10}, Key: model.HashToken(name), Store: h.store.id}
+	h.id = w.apply(apply.Command{EnrolHost: enrol}).Host
 	return h
 }
 
@@ -104,7 +105,7 @@ func (h *host) pull() {
 	}
 	if h.session() == 0 {
 		join := &rollout.Join{Host: h.id, Token: 1, After: h.w.log.Ledger().Host(h.id).Latest, Lease: time.Second, Witness: policy.Endpoint{Port: 1}}
-		h.w.apply(state.Command{Rollout: &rollout.Command{Join: join}})
+		h.w.apply(apply.Command{Rollout: &rollout.Command{Join: join}})
 	}
 	h.want = &assignment{h.w.log.Assignment(h.id), h.w.epoch}
 	h.w.checkGenerations(&h.want.Assignment)
@@ -138,31 +139,31 @@ func (h *host) report() {
 	if h.want == nil || h.cut || h.session() == 0 {
 		return
 	}
-	sent := state.Sent{Session: h.session(), At: h.w.now.UnixNano()}
-	var vms []state.VMReport
+	sent := model.Sent{Session: h.session(), At: h.w.now.UnixNano()}
+	var vms []model.VMReport
 	for _, s := range h.said.VMs {
-		vms = append(vms, state.VMReport{Host: h.id, Status: s, Sent: sent})
+		vms = append(vms, model.VMReport{Host: h.id, Status: s, Sent: sent})
 	}
-	var disks []state.DiskReport
+	var disks []model.DiskReport
 	store := h.said.Store
 	for _, s := range h.said.Disks {
-		report := state.DiskReport{Host: h.id, Status: s, Session: sent.Session}
+		report := model.DiskReport{Host: h.id, Status: s, Session: sent.Session}
 		if s.PrecedesCensus() && h.w.log.DiskReportChanges(report) {
 			store.Census = 0
 		}
 		disks = append(disks, report)
 	}
-	h.w.inFlight = append(h.w.inFlight, state.Command{Note: &state.HostNote{Host: h.id, Kind: vm.Guests, Store: store, Sent: sent}})
+	h.w.inFlight = append(h.w.inFlight, apply.Command{Note: &model.HostNote{Host: h.id, Kind: vm.Guests, Store: store, Sent: sent}})
 	if disks != nil {
-		h.w.inFlight = append(h.w.inFlight, state.Command{DiskReports: disks})
+		h.w.inFlight = append(h.w.inFlight, apply.Command{DiskReports: disks})
 	}
 	for _, s := range h.said.Snapshots {
-		if report := (state.SnapshotReport{Host: h.id, Status: s}); h.w.log.SnapshotReportChanges(report) {
-			h.w.inFlight = append(h.w.inFlight, state.Command{SnapshotReports: []state.SnapshotReport{report}})
+		if report := (model.SnapshotReport{Host: h.id, Status: s}); h.w.log.SnapshotReportChanges(report) {
+			h.w.inFlight = append(h.w.inFlight, apply.Command{SnapshotReports: []model.SnapshotReport{report}})
 		}
 	}
 	if vms != nil {
-		h.w.inFlight = append(h.w.inFlight, state.Command{Reports: vms})
+		h.w.inFlight = append(h.w.inFlight, apply.Command{Reports: vms})
 	}
 }
 
@@ -280,7 +281,7 @@ func (h *host) fill(disk *vm.DiskSpec) *reconcile.Failure {
 	if disk.Source.Addr == (policy.Endpoint{}) || h.cut || from.cut || from.want == nil || !from.want.Store.Admits(from.volume().survey(false)) {
 		return nil
 	}
-	if order := from.want.Disk(disk.Source.Disk); order == nil || order.Reader != state.HashToken(h.name) {
+	if order := from.want.Disk(disk.Source.Disk); order == nil || order.Reader != model.HashToken(h.name) {
 		return nil
 	}
 	original, f := from.volume().folders[disk.Source.Disk], h.volume().folders[disk.ID]

@@ -3,7 +3,8 @@ package disks
 import (
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -32,10 +33,10 @@ type claim struct {
 }
 
 // guestOf returns the last that has run on a VM's disk, or nil.
-func (w *world) guestOf(v *state.VM) *guest { return w.truth.lastGuest[v.Disk] }
+func (w *world) guestOf(v *model.VM) *guest { return w.truth.lastGuest[v.Disk] }
 
 // claimOfMove takes the VM as it was before the request.
-func (w *world) claimOfMove(v *state.VM, to id.Host, live, discards bool) claim {
+func (w *world) claimOfMove(v *model.VM, to id.Host, live, discards bool) claim {
 	c := claim{vm: v.ID, on: to}
 	if to == v.Host {
 		return c
@@ -47,7 +48,7 @@ func (w *world) claimOfMove(v *state.VM, to id.Host, live, discards bool) claim 
 	return c
 }
 
-func (w *world) claimOfEdit(v *state.VM, e state.Edit) claim {
+func (w *world) claimOfEdit(v *model.VM, e change.Edit) claim {
 	if move := e.MoveVM; move != nil {
 		return w.claimOfMove(v, move.Host, move.Live, move.LoseDisk)
 	}
@@ -118,7 +119,7 @@ func (h *host) checkNotEmptied(g *guest) {
 }
 
 // checkClaim allows for a fault that has struck a guest since its host last spoke.
-func (w *world) checkClaim(o *operation, c claim, v *state.VM) {
+func (w *world) checkClaim(o *operation, c claim, v *model.VM) {
 	var untrue string
 	// The log finds another host for a VM that has no data yet, if its own is lost or has no room.
 	placedAnew := v.Placed > o.version && !w.truth.copies[v.Disk]
@@ -140,7 +141,7 @@ func (w *world) checkClaim(o *operation, c claim, v *state.VM) {
 }
 
 // leftSinceReport reports whether a handover has ended a guest that the log has as running. A handover may outlast a restore, but no report may.
-func (w *world) leftSinceReport(g *guest, v *state.VM) bool {
+func (w *world) leftSinceReport(g *guest, v *model.VM) bool {
 	return slices.Contains(g.life.givenUp, g) && v.Reported == vm.Running && v.Heard.At >= w.restoredAt
 }
 
@@ -173,6 +174,6 @@ func (w *world) checkEnded() {
 	}
 }
 
-func (w *world) failToEnd(o *operation, c state.Condition) {
+func (w *world) failToEnd(o *operation, c model.Condition) {
 	w.fail(Ends, "%q still waits as version %d (%s) for %+v", o.what, o.version, c.Trouble, w.log.FindVM(c.VM))
 }

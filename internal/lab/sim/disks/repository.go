@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"strings"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/repository"
 	"github.com/palisade-cloud/palisade/internal/node/signing"
@@ -47,7 +47,7 @@ func (h *host) begin(work func(context.Context, *repository.Repository) error) *
 			return <-t.turn
 		})
 		r.Keyring = repository.KeyringBy(func(_ context.Context, q signing.Request) (signing.Answer, error) {
-			return rootKey.Give(w.log.RepositoryRights(h.id, state.HashToken(h.name)), *q.Keys), nil
+			return rootKey.Give(w.log.RepositoryRights(h.id, model.HashToken(h.name)), *q.Keys), nil
 		})
 		t.err = work(context.Background(), r)
 	}()

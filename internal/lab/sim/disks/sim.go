@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -45,11 +47,11 @@ type world struct {
 	Outcome
 	now      time.Time
 	log      *state.Live
-	operator state.TokenID
+	operator model.TokenID
 	tenants  []id.Tenant
 	hosts    []*host
 	// inFlight are the commands that hosts have asked for, and that have yet to reach the log.
-	inFlight []state.Command
+	inFlight []apply.Command
 	backups  [][]byte
 	epoch    id.Epoch
 	created  int
@@ -115,11 +117,11 @@ func (w *world) play() {
 }
 
 func (w *world) found() {
-	w.operator = w.apply(state.Command{Genesis: &state.Genesis{Epoch: w.epoch, OperatorToken: state.HashToken("operator"), Revision: revision.Current}}).Token
-	w.apply(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}})
-	w.apply(state.Command{AddImage: &state.Image{Name: "image", URL: "https://images.example/image", SHA256: state.HashToken("image")}})
+	w.operator = w.apply(apply.Command{Genesis: &apply.Genesis{Epoch: w.epoch, OperatorToken: model.HashToken("operator"), Revision: revision.Current}}).Token
+	w.apply(apply.Command{AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}})
+	w.apply(apply.Command{AddImage: &model.Image{Name: "image", URL: "https://images.example/image", SHA256: model.HashToken("image")}})
 	for _, name := range []string{"red", "blue"} {
-		w.tenants = append(w.tenants, w.apply(state.Command{CreateTenant: &state.CreateTenant{Name: name}}).Tenant)
+		w.tenants = append(w.tenants, w.apply(apply.Command{CreateTenant: &apply.CreateTenant{Name: name}}).Tenant)
 	}
 	for i := range hostCount {
 		w.hosts = append(w.hosts, w.enrol(fmt.Sprint("host-", i)))
@@ -172,12 +174,12 @@ func (w *world) proceed(h *host, n int) {
 }
 
 // apply logs a command as the operator's, by way of its encoding.
-func (w *world) apply(c state.Command) state.Result {
-	c.At, c.Actor = state.TimeOf(w.now), w.operator
+func (w *world) apply(c apply.Command) model.Result {
+	c.At, c.Actor = model.TimeOf(w.now), w.operator
 	if c.Change != nil || c.DrainHost != nil || c.CreateSnapshot != nil {
-		c.Request = state.RequestID{After: w.log.Ledger().Version(), Nonce: w.Uint64() | 1}
+		c.Request = model.RequestID{After: w.log.Ledger().Version(), Nonce: w.Uint64() | 1}
 	}
-	decoded, err := state.Decode(c.Encode())
+	decoded, err := apply.Decode(c.Encode())
 	if err != nil {
 		panic(err)
 	}
@@ -214,7 +216,7 @@ func (w *world) enforce() {
 		for _, t := range slices.Concat([]id.Tenant{id.Fleet}, w.tenants, w.deletedTenants) {
 			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: w.log.Ledger().Version(), Opened: w.log.Ledger().Version()})
 		}
-		w.apply(state.Command{Rollout: &c})
+		w.apply(apply.Command{Rollout: &c})
 	}
 }
 
@@ -232,7 +234,7 @@ func (w *world) rest(rounds int) {
 	w.settling = true
 	defer func() { w.settling = false }()
 	for quiet, total := 0, 0; quiet < quietRounds && total < rounds; quiet, total = quiet+1, total+1 {
-		if slices.ContainsFunc(w.vms(), func(v *state.VM) bool { return v.NextDisk != 0 || v.Second.Since != 0 }) {
+		if slices.ContainsFunc(w.vms(), func(v *model.VM) bool { return v.NextDisk != 0 || v.Second.Since != 0 }) {
 			quiet = 0
 		}
 		w.now = w.now.Add(time.Minute)
@@ -274,7 +276,7 @@ func (w *world) load(snapshot []byte) {
 	}
 }
 
-func (w *world) vms() (all []*state.VM) {
+func (w *world) vms() (all []*model.VM) {
 	for _, t := range w.tenants {
 		all = append(all, w.log.VMs(t, "", 1000, nil).Items...)
 	}

@@ -10,7 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -21,7 +23,7 @@ import (
 func RunWithSnapshots(seed uint64, trace func(string)) Outcome {
 	w := newWorld(seed, trace)
 	w.objects = map[string]string{}
-	w.apply(state.Command{SetRepository: &state.SetRepository{Location: vm.Location{Address: "/snapshots"}}})
+	w.apply(apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/snapshots"}}})
 	w.settle()
 	w.playSeries(false)
 	w.checkSnapshotsRecover()
@@ -65,9 +67,9 @@ func (w *world) playSeries(restores bool) {
 // beginChores lets some time pass first.
 func (w *world) beginChores(after time.Duration) (begun bool) {
 	w.now = w.now.Add(after)
-	if begun = w.log.ChoresDue(state.TimeOf(w.now)); begun {
+	if begun = w.log.ChoresDue(model.TimeOf(w.now)); begun {
 		w.saw("a series is swept again")
-		w.apply(state.Command{BeginChores: &struct{}{}})
+		w.apply(apply.Command{BeginChores: &struct{}{}})
 	}
 	return begun
 }
@@ -123,7 +125,7 @@ func (c content) changed(disk id.Disk, writes int) content {
 	return c
 }
 
-func (w *world) snapshots() (all []*state.DiskSnapshot) {
+func (w *world) snapshots() (all []*model.DiskSnapshot) {
 	for _, t := range slices.Concat(w.tenants, w.deletedTenants) {
 		all = append(all, w.log.DiskSnapshots(t, "", math.MaxInt, nil).Items...)
 	}
@@ -134,9 +136,9 @@ func (w *world) snapshots() (all []*state.DiskSnapshot) {
 func (w *world) requestOfSnapshots() {
 	vms, snapshots := w.vms(), w.snapshots()
 	if w.IntN(8) > 0 {
-		snapshots = slices.DeleteFunc(snapshots, func(s *state.DiskSnapshot) bool { return s.State != state.SnapshotReady })
+		snapshots = slices.DeleteFunc(snapshots, func(s *model.DiskSnapshot) bool { return s.State != model.SnapshotReady })
 	}
-	slices.SortFunc(snapshots, func(a, b *state.DiskSnapshot) int { return int(b.Version) - int(a.Version) })
+	slices.SortFunc(snapshots, func(a, b *model.DiskSnapshot) int { return int(b.Version) - int(a.Version) })
 	if w.IntN(3) > 0 {
 		vms, snapshots = vms[:min(len(vms), 1)], snapshots[:min(len(snapshots), 3)]
 	}
@@ -149,28 +151,28 @@ func (w *world) requestOfSnapshots() {
 	case n < 88:
 		w.deleteSnapshot(s)
 	case n < 90:
-		w.edit(v, "stop", state.Edit{StopVM: &state.VMRef{ID: v.ID}})
+		w.edit(v, "stop", change.Edit{StopVM: &model.VMRef{ID: v.ID}})
 	case n < 92:
-		w.edit(v, "start", state.Edit{StartVM: &state.VMRef{ID: v.ID}})
+		w.edit(v, "start", change.Edit{StartVM: &model.VMRef{ID: v.ID}})
 	case n < 97:
-		w.edit(v, "restore", state.Edit{ImportDisk: &state.ImportDisk{VM: state.VMRef{ID: v.ID}, Snapshot: state.SnapshotRef{ID: s.ID}}})
+		w.edit(v, "restore", change.Edit{ImportDisk: &change.ImportDisk{VM: model.VMRef{ID: v.ID}, Snapshot: model.SnapshotRef{ID: s.ID}}})
 	case n < 99:
 		w.created++
-		create := &state.CreateVM{Name: fmt.Sprint("twin-", w.created), Snapshot: state.SnapshotRef{ID: s.ID}}
-		w.edit(&state.VM{Tenant: pick(w, w.tenants), Name: create.Name}, "create from a snapshot", state.Edit{CreateVM: create})
+		create := &change.CreateVM{Name: fmt.Sprint("twin-", w.created), Snapshot: model.SnapshotRef{ID: s.ID}}
+		w.edit(&model.VM{Tenant: pick(w, w.tenants), Name: create.Name}, "create from a snapshot", change.Edit{CreateVM: create})
 	case len(w.backups) == 0: // The world's list of tenants must hold in every backup.
 		w.replaceTenant(slices.Index(w.tenants, v.Tenant))
 	}
 }
 
-func (w *world) takeSnapshot(v *state.VM) {
-	if w.apply(state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: v.Tenant, VM: state.VMRef{ID: v.ID}}}).Err == nil {
+func (w *world) takeSnapshot(v *model.VM) {
+	if w.apply(apply.Command{CreateSnapshot: &apply.CreateSnapshot{Tenant: v.Tenant, VM: model.VMRef{ID: v.ID}}}).Err == nil {
 		w.saw("asked: take a snapshot", v.Name)
 	}
 }
 
-func (w *world) deleteSnapshot(s *state.DiskSnapshot) {
-	if w.apply(state.Command{DeleteSnapshot: &state.DeleteSnapshot{Tenant: s.Tenant, Snapshot: state.SnapshotRef{ID: s.ID}}}).Err == nil {
+func (w *world) deleteSnapshot(s *model.DiskSnapshot) {
+	if w.apply(apply.Command{DeleteSnapshot: &apply.DeleteSnapshot{Tenant: s.Tenant, Snapshot: model.SnapshotRef{ID: s.ID}}}).Err == nil {
 		w.saw("asked: delete a snapshot that is "+s.State.String(), s.ID)
 		w.truth.deleted[s.ID] = true
 	}
@@ -185,9 +187,9 @@ func (w *world) replaceTenant(i int) {
 		w.saw("a tenant is deleted with a snapshot", s.ID)
 		w.truth.deleted[s.ID] = true
 	}
-	w.apply(state.Command{DeleteTenant: &state.DeleteTenant{Tenant: old}})
+	w.apply(apply.Command{DeleteTenant: &apply.DeleteTenant{Tenant: old}})
 	w.deletedTenants = append(w.deletedTenants, old)
-	w.tenants[i] = w.apply(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("heir-", len(w.deletedTenants))}}).Tenant
+	w.tenants[i] = w.apply(apply.Command{CreateTenant: &apply.CreateTenant{Name: fmt.Sprint("heir-", len(w.deletedTenants))}}).Tenant
 }
 
 // wakeStraggler lets any task go on, even one whose agent has ended. That stands for a paused host, and for requests that arrive late.

@@ -8,7 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 )
@@ -35,9 +36,9 @@ func newSnapshotTruth() snapshotTruth {
 }
 
 // checkReady reads each snapshot that a host's report has made ready.
-func (w *world) checkReady(before *state.State) {
+func (w *world) checkReady(before *store.View) {
 	for _, s := range w.snapshots() {
-		if s.State != state.SnapshotReady || before.DiskSnapshot(s.Tenant, state.SnapshotRef{ID: s.ID}).State == s.State {
+		if s.State != model.SnapshotReady || before.DiskSnapshot(s.Tenant, model.SnapshotRef{ID: s.ID}).State == s.State {
 			continue
 		}
 		w.saw("a snapshot is ready", s.ID)
@@ -56,13 +57,13 @@ func (w *world) checkReady(before *state.State) {
 }
 
 // checkGone looks for a host that is still taking a snapshot whose deletion a report has ended.
-func (w *world) checkGone(before *state.State) {
+func (w *world) checkGone(before *store.View) {
 	for _, h := range w.hosts {
 		for _, j := range h.busy {
 			if j.Task != reconcile.Capture {
 				continue
 			}
-			owner, ref := j.want.Snapshots.Order(j.Snapshot.ID).Series.Tenant, state.SnapshotRef{ID: j.Snapshot.ID}
+			owner, ref := j.want.Snapshots.Order(j.Snapshot.ID).Series.Tenant, model.SnapshotRef{ID: j.Snapshot.ID}
 			if s := before.DiskSnapshot(owner, ref); s != nil && w.log.DiskSnapshot(owner, ref) == nil {
 				w.fail(SnapshotsSwept, "%s counts as deleted while %s still writes it", s, h.name)
 			}
@@ -91,7 +92,7 @@ func (w *world) checkSnapshotsRecover() {
 	}
 	w.checkRecovery()
 	for _, s := range w.snapshots() {
-		if s.State == state.SnapshotCreating {
+		if s.State == model.SnapshotCreating {
 			w.fail(Recovers, "%s is never taken", s)
 		}
 	}

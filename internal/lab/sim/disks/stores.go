@@ -2,6 +2,9 @@ package disks
 
 import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -56,9 +59,9 @@ func RunWithOldStores(seed uint64, trace func(string)) Outcome {
 		case n < routineShare:
 			w.proceed(h, n)
 		case n < 92:
-			w.edit(v, "stop", state.Edit{StopVM: &state.VMRef{ID: v.ID}})
+			w.edit(v, "stop", change.Edit{StopVM: &model.VMRef{ID: v.ID}})
 		case n < 95:
-			w.edit(v, "start", state.Edit{StartVM: &state.VMRef{ID: v.ID}})
+			w.edit(v, "start", change.Edit{StartVM: &model.VMRef{ID: v.ID}})
 		case n < 98:
 			w.acceptOldDisk(v)
 		case n < 99:
@@ -70,14 +73,14 @@ func RunWithOldStores(seed uint64, trace func(string)) Outcome {
 	w.settle()
 	for _, v := range w.vms() {
 		w.acceptOldDisk(v)
-		w.edit(v, "start", state.Edit{StartVM: &state.VMRef{ID: v.ID}})
+		w.edit(v, "start", change.Edit{StartVM: &model.VMRef{ID: v.ID}})
 	}
 	w.checkRecovery()
 	return w.Outcome
 }
 
-func (w *world) acceptOldDisk(v *state.VM) {
-	if pending := w.log.Disk(v.Disk).Accepted; w.apply(state.Command{AcceptDisk: v.Disk}).Err == nil && !pending {
+func (w *world) acceptOldDisk(v *model.VM) {
+	if pending := w.log.Disk(v.Disk).Accepted; w.apply(apply.Command{AcceptDisk: v.Disk}).Err == nil && !pending {
 		w.saw("asked: accept an old disk", v.Disk)
 		w.generations.accepted[v.Disk]++
 	}
@@ -99,5 +102,5 @@ func (h *host) goBackTo(other **volume) {
 	h.w.saw("the operator goes back to a store", h.name)
 	(*other).generation = h.store.generation + 1
 	h.store, *other, h.off = *other, h.store, false
-	h.w.apply(state.Command{UpdateHost: &state.UpdateHost{Host: h.id, AcceptStore: true}})
+	h.w.apply(apply.Command{UpdateHost: &apply.UpdateHost{Host: h.id, AcceptStore: true}})
 }

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -124,7 +126,7 @@ func (w *world) checkHolds() {
 }
 
 // laterDiskOf returns the kept disk that a VM's problem names, if its host has that, and the VM did go on with it.
-func (w *world) laterDiskOf(v *state.VM) *state.Disk {
+func (w *world) laterDiskOf(v *model.VM) *model.Disk {
 	for _, kept := range w.log.KeptOf(v.Tenant, v.ID) {
 		f := w.host(kept.Host).store.folders[kept.ID]
 		if f != nil && !f.Blank && (w.truth.named[kept.ID] != 0 || w.truth.handedTo[kept.ID]) && strings.Contains(w.log.Disk(v.Disk).Fault, kept.ID.String()) {
@@ -135,16 +137,16 @@ func (w *world) laterDiskOf(v *state.VM) *state.Disk {
 }
 
 // settleHold does one of the things that a held VM's problem advises.
-func (w *world) settleHold(v *state.VM) {
+func (w *world) settleHold(v *model.VM) {
 	switch later := w.laterDiskOf(v); {
 	case later == nil:
-		if w.apply(state.Command{AcceptDisk: v.Disk}).Err == nil {
+		if w.apply(apply.Command{AcceptDisk: v.Disk}).Err == nil {
 			w.saw("asked: accept a disk", v.Name, v.Disk)
 			w.truth.chosen[v.Disk] = w.truth.tick()
 		}
 	case w.IntN(2) == 0:
 		w.deleteDisk(later)
-	case w.edit(v, "import a later disk", state.Edit{ImportDisk: &state.ImportDisk{VM: state.VMRef{ID: v.ID}, Kept: later.ID}}):
+	case w.edit(v, "import a later disk", change.Edit{ImportDisk: &change.ImportDisk{VM: model.VMRef{ID: v.ID}, Kept: later.ID}}):
 		w.truth.replaced[v.Name] = append(w.truth.replaced[v.Name], v.Disk)
 	}
 }
@@ -159,12 +161,12 @@ func (w *world) playForgottenSwitches() {
 	w.settle()
 	for _, h := range w.hosts {
 		h.soleWitness = false
-		for _, d := range w.log.Disks(h.id, "", 1000, func(d *state.Disk) bool { return d.State == vm.DiskKept }).Items {
+		for _, d := range w.log.Disks(h.id, "", 1000, func(d *model.Disk) bool { return d.State == vm.DiskKept }).Items {
 			w.deleteDisk(d)
 		}
 	}
 	w.rest(quietRounds)
-	v := pick(w, slices.DeleteFunc(w.vms(), func(v *state.VM) bool { return v.Reported != vm.Running }))
+	v := pick(w, slices.DeleteFunc(w.vms(), func(v *model.VM) bool { return v.Reported != vm.Running }))
 	if v == nil {
 		return
 	}
@@ -199,8 +201,8 @@ func (w *world) playForgottenSwitches() {
 }
 
 // switchOnce strikes a host, and has the VM moved, or discarded and reset. It may end at any step of that.
-func (w *world) switchOnce(v *state.VM) {
-	ref, from := state.VMRef{ID: v.ID}, w.host(v.Host)
+func (w *world) switchOnce(v *model.VM) {
+	ref, from := model.VMRef{ID: v.ID}, w.host(v.Host)
 	switch h := pick(w, []*host{from, from, pick(w, w.hosts)}); w.IntN(6) {
 	case 0:
 		h.powerOff()
@@ -213,11 +215,11 @@ func (w *world) switchOnce(v *state.VM) {
 	case 3:
 		h.mend()
 	}
-	if !w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: ref, Force: from.readOnly, Live: !from.readOnly && w.IntN(2) == 0}}) {
+	if !w.edit(v, "move", change.Edit{MoveVM: &change.MoveVM{VM: ref, Force: from.readOnly, Live: !from.readOnly && w.IntN(2) == 0}}) {
 		w.discard(v, 0)
 		w.rest(4)
 		w.reset(w.log.FindVM(v.ID))
-		w.edit(v, "start", state.Edit{StartVM: &ref})
+		w.edit(v, "start", change.Edit{StartVM: &ref})
 	}
 	for range 1 + w.IntN(2*quietRounds) {
 		w.rest(1)

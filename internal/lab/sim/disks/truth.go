@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -146,11 +148,11 @@ func (w *world) checkRecovery() {
 		}
 	}
 	for _, h := range w.hosts {
-		w.apply(state.Command{UpdateHost: &state.UpdateHost{Host: h.id, DiskMiB: new(100 * storeMiB), Overcommit: true}})
+		w.apply(apply.Command{UpdateHost: &apply.UpdateHost{Host: h.id, DiskMiB: new(100 * storeMiB), Overcommit: true}})
 	}
 	for _, v := range w.vms() {
 		if w.log.Disk(v.Disk).Refusal != "" {
-			w.edit(v, "start", state.Edit{StartVM: &state.VMRef{ID: v.ID}})
+			w.edit(v, "start", change.Edit{StartVM: &model.VMRef{ID: v.ID}})
 		}
 		if w.log.Disk(v.Disk).Signs.Has(vm.Missing) && w.epoch > 1 {
 			w.saw("a restore has left a disk missing")
@@ -159,7 +161,7 @@ func (w *world) checkRecovery() {
 	}
 	w.settle()
 	for range steps { // Each deletion may bring an earlier one of a VM's later disks to light.
-		i := slices.IndexFunc(w.vms(), func(v *state.VM) bool { return w.log.Disk(v.Disk).Signs.Has(vm.LeftBehind) })
+		i := slices.IndexFunc(w.vms(), func(v *model.VM) bool { return w.log.Disk(v.Disk).Signs.Has(vm.LeftBehind) })
 		if w.checkHolds(); i < 0 || w.Violation != "" {
 			break
 		}
@@ -176,7 +178,7 @@ func (w *world) checkRecovery() {
 				w.fail(Recovers, "%s has %s, which has no record", h.name, f.Disk)
 			}
 		}
-		for _, d := range w.log.Disks(h.id, "", 1000, func(d *state.Disk) bool { return !d.InUse() }).Items {
+		for _, d := range w.log.Disks(h.id, "", 1000, func(d *model.Disk) bool { return !d.InUse() }).Items {
 			if d.State != vm.DiskKept || h.store.folders[d.ID] == nil {
 				w.fail(Recovers, "the record %+v is left over", d)
 			}
@@ -184,7 +186,7 @@ func (w *world) checkRecovery() {
 	}
 }
 
-func (w *world) checkRuns(v *state.VM) {
+func (w *world) checkRuns(v *model.VM) {
 	if v.Second.Since != 0 {
 		w.fail(Recovers, "%s is left with the second host %+v, in the move %+v from %+v to %+v", v.Name, v.Second, v.Transfer, w.log.Disk(v.Disk), w.log.Disk(v.NextDisk))
 	}
@@ -197,7 +199,7 @@ func (w *world) checkRuns(v *state.VM) {
 func (w *world) checkRoom() {
 	for _, h := range w.hosts {
 		most := 0
-		for _, d := range w.log.Disks(h.id, "", 1000, func(d *state.Disk) bool { return d.State != vm.DiskDeleting }).Items {
+		for _, d := range w.log.Disks(h.id, "", 1000, func(d *model.Disk) bool { return d.State != vm.DiskDeleting }).Items {
 			most += vm.LayerRoomMiB(d.SizeMiB) + imageFileMiB
 		}
 		if record, _ := w.log.Host(h.id); record.ReservedMiB > most {
