@@ -45,15 +45,20 @@ The revocations' connection needs no header: a connection is ranked by the class
 
 ## Results
 
-Each figure is one run on 32 cores. 0.5.0 ran with the same bench.
+Each figure is one run on 32 cores. 0.5.0 ran with the same bench. No run kept the promises about time during its flood.
 
-| | 0.5.0 | before the three causes above were mended |
-| --- | --- | --- |
-| `flood-changes`: served a second, of a best of 6,950 | 3,589 | 3,721 |
-| Its p99 in the flood, and that of revocations, s | 12.1, 10.3 | 3.3, 1.3 |
-| p99 of a refusal, ms | 706 | 591 |
-| Recovery, s | 4.0 | 0.5 |
-| The largest controller, MB | 2,002 | 938 |
-| `api-flood`: the other tenant's median and p95, ms | not run | 3.9 and 10.7, against 3.8 and 4.6 when calm |
+| | 0.5.0 | before those three causes were mended | after |
+| --- | --- | --- | --- |
+| `flood-changes`: served a second, and the best | 3,589 of 6,950 | 3,721 of 6,949 | 4,356 of 6,641 |
+| Its p99 in the flood, and that of revocations, s | 12.1, 10.3 | 3.3, 1.3 | 2.4, 1.0 |
+| p99 of a refusal, ms | 706 | 591 | 525 |
+| Recovery, s | 4.0 | 0.5 | 0.2 |
+| The largest controller, MB | 2,002 | 938 | 831 |
+| `flood-creates`: served a second; p99 of a refusal; recovery | not run | not run | 831 of 1,140; 3.2 s; 1.2 s |
+| `flood-reads` | no report in 100 s | 567 of 14,438, and no recovery | **no report in 100 s** |
+| `api-flood`: the other tenant's median and p95, ms | not run | 3.9 and 10.7, against 3.8 and 4.6 when calm | not run |
+
+**The floods miss the goals of 90% and 100 ms.** Writes lay unread for only 4 to 5 ms on average, and queued in the scheduler for 170 to 260. So it is mostly the scheduler that refuses them, and it still lets a write wait up to 3 s before that. The next step is to give the meter that wait too.
+`flood-reads` probably still collapses at full size, though its scaled copy recovers. We have no trace of that run. Its 9,000 tenants are the case that the model finds hardest, and reads that lie unread for seconds are then sent again to other controllers.
 
 `api-flood` misses its 1.5 times at p95, and we did not trace that tail. The flooding tenant got almost nothing but refusals for its dear requests.

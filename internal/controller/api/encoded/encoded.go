@@ -9,6 +9,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -68,37 +69,38 @@ func closed(b []byte, bracket byte) []byte {
 	return append(b, bracket)
 }
 
-// plain says which bytes stand for themselves in a string.
-var plain = func() (plain [256]bool) {
-	for c := ' '; c <= '~'; c++ {
-		plain[c] = c != '"' && c != '\\' && c != '<' && c != '>' && c != '&'
+// special is 1 for each byte that does not stand for itself in a string.
+var special = func() (special [256]uint8) {
+	for c := range special {
+		if c < ' ' || c > '~' || strings.ContainsRune(`"\<>&`, rune(c)) {
+			special[c] = 1
+		}
 	}
-	return plain
+	return special
 }()
 
-func appendString[S ~string](b []byte, s S) []byte {
-	for i := range len(s) {
-		if !plain[s[i]] {
-			return appendEscaped(b, string(s))
-		}
+// isPlain takes eight bytes at a step, since labels and descriptions are most of a large page.
+func isPlain(s string) bool {
+	var found uint8
+	for ; len(s) >= 8; s = s[8:] {
+		found |= special[s[0]] | special[s[1]] | special[s[2]] | special[s[3]] | special[s[4]] | special[s[5]] | special[s[6]] | special[s[7]]
 	}
-	return append(append(append(b, '"'), s...), '"')
+	for i := range len(s) {
+		found |= special[s[i]]
+	}
+	return found == 0
 }
 
-func appendEscaped(b []byte, s string) []byte {
-	b = append(b, '"')
-	for i := range len(s) {
-		switch c := s[i]; {
-		case plain[c]:
-			b = append(b, c)
-		case c == '"': // as in every etag
-			b = append(b, '\\', c)
-		default:
-			rest, _ := jsonv1.Marshal(s[i:]) // no string fails
-			return append(b, rest[1:]...)
-		}
+func appendString[S ~string](b []byte, text S) []byte {
+	s := string(text)
+	switch last := len(s) - 1; {
+	case isPlain(s):
+		return append(append(append(b, '"'), s...), '"')
+	case last > 0 && s[0] == '"' && s[last] == '"' && isPlain(s[1:last]): // an etag
+		return append(append(append(b, `"\"`...), s[1:last]...), `\""`...)
 	}
-	return append(b, '"')
+	escaped, _ := jsonv1.Marshal(s) // no string fails
+	return append(b, escaped...)
 }
 
 func appendLabels(b []byte, labels map[string]string) []byte {

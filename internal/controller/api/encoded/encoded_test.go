@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/encoded"
 )
 
-var texts = []string{"", "web-1", `"vm-17"`, `a\b`, "<b>&", "tab\tand\x01", "größe \u2028 ☃", "bad \xff byte", `"quote" then é`, "\x7f", ","}
+var texts = []string{"", "web-1", `"vm-17"`, `a\b`, "<b>&", "tab\tand\x01", "größe \u2028 ☃", "bad \xff byte", `"quote" then é`, "\x7f", ",", `"`, `""`, `"a"b"`, "a plain text of some length", "eight or more, then <"}
 
 // fill gives each part of a value a random content, or leaves it zero.
 func fill(rng *rand.Rand, v reflect.Value, longest int) {
