@@ -56,3 +56,65 @@ The limit leaves out the relay in each rack, the voters' check of each result, a
 
 Over all five phases, 4.5% of changes were refused. While the fleet loaded, 189 healthy hosts lost their leases, and 73 probes were lost in transit later. No packet was wrongly allowed, and no change was lost.
 The readers could not keep up on their machines, so the run has no figure for reads, and the controllers served fewer than they were due.
+
+## After pages, amendments and the renewals' own path
+
+Four runs took turns on one set of machines, with seed 20102. All had 8 cores, and were the 33 of 46 that lost least time to neighbours in a trial. The rig was the mended one, whose readers kept up, so these runs bear the whole load of reads and the first did not.
+
+| in the order of the runs | 1bef647d | 0.5.0 | 0ee845a5, with a log's window four times as wide | 9ed4b5fc |
+| --- | --- | --- | --- | --- |
+| Taken by neighbours, of controllers and of hosts | 8%, 15% | 7%, 6% | 0%, 4% | not read |
+| Refused in the steady 30 s | 8.7% | 16.7% | none | 0.1% |
+| p50 of each 5 s of those, ms | 218 to 871 | 278 to 1,539 | 119 to 212 | 118 to 369 |
+| p99 of each 5 s, ms | 2,941 to 7,649 | 2,196 to 8,017 | 366 to 2,290 | 337 to 4,867 |
+| Refused in the burst and the 10 s after it | 26,886 | 17,657 | 236 | 4,359 |
+| Refused in all phases | 17% | 22% | 7.4% | not read |
+| A read: p50 / p99, ms | 119 / 1,009 | 172 / 1,638 | 46 / 440 | not read |
+| Controllers' cores, and the largest's GB | 21.8, 11.6 | 22.2, 11.9 | 21.5, 5.2 | not read |
+
+1bef647d lacks the windows' pages and the collector's new target, which the last two have. The last run's machines were given back 10 s before its end by mistake, so it has only its running figures, and no verdict.
+The other three lost no lease, probe or change, and wrongly allowed no packet. All were inconclusive about time. **These runs cannot tell how much of the gain is the code's**, since neighbours took far less in the third than in the first two.
+
+The rest is of the third run, whose patch only multiplies `maxWindow` and `leastWindow` by four. A round trip took 3.7 ms under load, and about 11 ms to the slowest machine.
+
+| | wide | narrow |
+| --- | --- | --- |
+| **The limit** for a revocation; a swap | 23; 34 | 16; 20 |
+| **Confirmed** | **155 / 2,513** | **137 / 1,592** |
+| Committed, and at the first host | 35 / 2,403 | 43 / 1,445 |
+| At half of its hosts | 51 / 2,419 | 52 / 1,447 |
+| At 90% | 67 / 2,429 | 66 / 1,475 |
+| At the last | 86 / 2,447 | 72 / 1,475 |
+| A swap's floor: at the first host | 130 / 754 | 128 / 1,486 |
+| At half | 148 / 767 | 140 / 1,486 |
+| At 90% | 167 / 781 | 153 / 1,486 |
+| At the last | 192 / 849 | 157 / 1,486 |
+| From the last host to the client's answer | 49 / 296 | 48 / 293 |
+| Changes in the sample | 345 | 1,041 |
+
+| share of the cores' time | computing | sending and receiving | on disk | taken by neighbours | waiting | MB/s sent by each |
+| --- | --- | --- | --- | --- | --- | --- |
+| Controllers | 48% | 25% | 1% | 0% | 25% | 62 |
+| Hosts | 19% | 19% | 0% | 4% | 58% | 35 |
+| The driver | 25% | 28% | 0% | 6% | 41% | 9 |
+
+| what a change waited for, mean ms | to be read | the log's queue | its commit | the first barrier | the second |
+| --- | --- | --- | --- | --- | --- |
+| All | 2 | 36 | 46 | 67 | 45 |
+| The slowest 1% | 7 | 1,269 | 91 | 127 | 119 |
+
+| why a wide change's last host was last | changes |
+| --- | --- |
+| Waiting for others: its whole rack was in the last tenth | 270 |
+| It came after its own rack | 40 |
+| A slower machine | 35 |
+| More work | 0 |
+
+**What it shows.** The typical change now takes five to eight times the limit. The hosts' tail is 19 ms, and is mostly the order in which racks are sent to. Four things stand in the way.
+
+1. **The slowest 1% queue for the log,** for seconds, and then spread as quickly as any. They come in spells, about 20 to 30 s into both of the last runs. What starts a spell was not traced. A snapshot is the first suspect.
+2. **A commit takes 46 ms, where the network needs about 8,** and a change has two or three. The controllers' machines are three quarters full. In the first run the network's tunnel took over a core of each, handlers took 27% of the controllers' own time, lanes 13% and the applier 12%, which is 0.54 core.
+   So the log's goroutines probably wait for cores that reads hold. That is inferred, and a trace of the scheduler should settle it.
+3. **The window is a fixed 512 writes.** At a commit of 80 to 100 ms that passes 5,000 to 6,400 a second, which is what the first two runs served, with the applier half idle. The wider window refused far less of the burst.
+   It was not kept, since six of admission's tests then fail: under a flood, the controllers' own commands and others' revocations wait longer. The window must follow the log's rate and delay, and not a constant.
+4. **The job of 30,000 VMs** still has nearly all the refusals, and its backlog delays other tenants for 10 s.
