@@ -88,7 +88,7 @@ func (w *world) witnesses() []*host {
 	return slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return !w.truth.Ledger().Panel().Has(h.id) })
 }
 
-// A deaf witness is replaced, and its panel is retired only 5 s later, while the other host is deaf and still heard.
+// A deaf witness is replaced, and its panel is retired only once its lease is lost, while the other host is deaf and still heard.
 func TestAPanelThatIsRetiredMeanwhileAddsToNoWait(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
 		h, witness, panel := w.ordinary(), w.witnesses()[0], w.truth.Ledger().Panel().ID
@@ -101,7 +101,8 @@ func TestAPanelThatIsRetiredMeanwhileAddsToNoWait(t *testing.T) {
 		w.deafenFor(20*time.Second, witness)
 		w.administer(apply.Command{AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 11 << 24, Bits: 30}}})
 		w.await(2*timing.Lease, "a new panel", func() bool { return w.truth.Ledger().Panel().ID != panel })
-		w.pass(1500 * time.Millisecond)
+		w.await(timing.Renew, "the host to know it", func() bool { return h.agent.core.Status().Head >= w.truth.Ledger().Panel().ID })
+		w.pass(timing.Retry) // its acknowledgement arrives
 		if w.truth.Ledger().PreviousPanel().ID == 0 {
 			w.fail(Progress, "the old panel is retired already")
 		}
