@@ -115,6 +115,6 @@ The rest is of the third run, whose patch only multiplies `maxWindow` and `least
 1. **The slowest 1% queue for the log,** for seconds, and then spread as quickly as any. They come in spells, about 20 to 30 s into both of the last runs. What starts a spell was not traced. A snapshot is the first suspect.
 2. **A commit takes 46 ms, where the network needs about 8,** and a change has two or three. The controllers' machines are three quarters full. In the first run the network's tunnel took over a core of each, handlers took 27% of the controllers' own time, lanes 13% and the applier 12%, which is 0.54 core.
    So the log's goroutines probably wait for cores that reads hold. That is inferred, and a trace of the scheduler should settle it.
-3. **The window is a fixed 512 writes.** At a commit of 80 to 100 ms that passes 5,000 to 6,400 a second, which is what the first two runs served, with the applier half idle. The wider window refused far less of the burst.
-   It was not kept, since six of admission's tests then fail: under a flood, the controllers' own commands and others' revocations wait longer. The window must follow the log's rate and delay, and not a constant.
+3. **The log's window probably starves the applier.** A controller that is short of CPU narrows its window to 128 small writes. At a commit of 100 ms, five such pass 6,400 a second, which is about what the first two runs served, while the first's applier was half idle. The windows' sizes were not recorded. The wider window refused far less of the burst.
+   It was not kept, since six of admission's tests then fail. Under a flood, the controllers' own commands and revocations wait longer. The window must follow the log's rate and delay, and not a constant.
 4. **The job of 30,000 VMs** still has nearly all the refusals, and its backlog delays other tenants for 10 s.
