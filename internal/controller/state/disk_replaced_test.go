@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
@@ -74,4 +75,17 @@ func TestReplacedDisksCountAgainstTheQuotaUntilTheirOwnerDeletesThem(t *testing.
 	f.must(apply.Command{Actor: owner, DeleteDisk: remove})
 	equal(t, "the old disk", f.stateOf(old), vm.DiskDeleting)
 	f.must(f.unprovedImport("web"))
+}
+
+func TestAHostHearsOfTheReaderOfAnotherVMsKeptDisk(t *testing.T) {
+	f, db := guestFixture(t), model.VMRef{Name: "db"}
+	f.runGuest("db")
+	f.change(change.Edit{StopVM: &db})
+	f.report(f.vm("db"), vm.Stopped, "")
+	source, kept := f.addGuestHost(1000), id.Disk(7)
+	f.reportDisk(&model.Disk{ID: kept, Host: source}, vm.DiskStatus{Condition: vm.DiskPresent, Stray: true, Tenant: f.tenant, VM: f.vm("db").ID + 1, SizeMiB: imageMiB})
+	told := f.Assignment(source)
+	parts := f.change(change.Edit{ImportDisk: &change.ImportDisk{VM: db, Kept: kept}}).Amended
+	told.Amend(new(f.Amendment(source, slices.DeleteFunc(parts, func(part model.Amended) bool { return part.Host != source }))))
+	equal(t, "the reader", told.Disk(kept).Reader, vm.HostKey(f.HostEntry(f.vm("db").Host).Key))
 }

@@ -30,6 +30,9 @@ func (w *write) followTransfersOfDisk(was, now *model.Disk) {
 		w.toAdvance = append(w.toAdvance, d.Host, d.Source.Host)
 		if source := w.EditHost(d.Source.Host); source != nil {
 			w.reassignVM(source, d.VM)
+			if original := w.Disk(d.Source.Disk); original != nil && original.VM != d.VM { // A kept disk may have been another VM's.
+				w.reassignVM(source, original.VM)
+			}
 		}
 	}
 }
