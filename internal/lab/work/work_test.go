@@ -19,6 +19,8 @@ const (
 	// statementsPerEdit is a few times what an ordinary edit takes.
 	statementsPerEdit = 5000
 	counted           = "./testdata/rig,../../controller/state/...,../../core/...,slices,maps,sort"
+	// jsonEncoder is left out, as encoding/json is. Its work follows the answer's size, which the budgets of bytes bound.
+	jsonEncoder = "/controller/api/encoded/"
 )
 
 func run(t *testing.T, name string, args ...string) string {
@@ -45,7 +47,7 @@ func statementsIn(t *testing.T, covdata, dir string) (total int, busiest string)
 	for line := range strings.Lines(string(text)) {
 		var block string
 		var statements, times int
-		if strings.HasPrefix(line, "mode:") || strings.HasSuffix(line, " 0\n") {
+		if strings.HasPrefix(line, "mode:") || strings.HasSuffix(line, " 0\n") || strings.Contains(line, jsonEncoder) {
 			continue
 		}
 		if _, err := fmt.Sscan(line, &block, &statements, &times); err != nil {

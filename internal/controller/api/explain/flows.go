@@ -162,22 +162,17 @@ func (l *flowListing) noteSilent(hosts []id.Host) {
 }
 
 func (l *flowListing) namesOn(h id.Host) string {
+	const mostRead = 16 // Every host may be silent, and each name costs a look-up.
 	var names []string
-	for cursor := ""; ; {
-		page := l.st.HostVMs(h, cursor, client.MaxPage)
-		for _, v := range page.Items {
-			if v.Tenant == l.vm.Tenant {
-				names = append(names, v.Name)
-			}
-		}
-		cursor = page.Next
-		if cursor == "" {
-			break
+	t, all := l.st.TenantOrNone(l.vm.Tenant), 0
+	for v := range l.st.Residents(h, l.vm.Tenant) {
+		if all++; all <= mostRead {
+			names = append(names, t.PackedVM(v).Name())
 		}
 	}
 	slices.Sort(names)
 	if len(names) > view.NamedInProblem {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:view.NamedInProblem], ", "), len(names)-view.NamedInProblem)
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:view.NamedInProblem], ", "), all-view.NamedInProblem)
 	}
 	return strings.Join(names, ", ")
 }

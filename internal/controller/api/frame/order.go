@@ -20,7 +20,7 @@ type OrderedList struct {
 // lists are those that the state has in both orders.
 type lists interface {
 	Tenants(cursor string, limit int) model.Page[model.Tenant]
-	Groups(owner id.Tenant, cursor string, limit int) model.Page[*model.Group]
+	GroupIDs(owner id.Tenant, cursor string, limit int) model.Page[id.Group]
 	VMs(owner id.Tenant, cursor string, limit int, keep func(*model.VM) bool) model.Page[*model.VM]
 	Members(owner id.Tenant, g id.Group, cursor string, limit int) model.Page[*model.VM]
 	HostVMs(target id.Host, cursor string, limit int) model.Page[*model.VM]

@@ -97,18 +97,24 @@ func lines(text string) iter.Seq2[int, string] {
 
 const lineBreaks = "\n\r\u0085\u2028\u2029"
 
+// mayBreak has the first byte of each of lineBreaks, so that no other character need be decoded.
+var mayBreak = [256]bool{'\n': true, '\r': true, 0xc2: true, 0xe2: true}
+
 // lineEnds gives the offset after each line's break.
 func lineEnds(text string) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
 		number := 1
-		for i, r := range text {
-			if r != '\n' && r != '\r' && r != '\u0085' && r != '\u2028' && r != '\u2029' || strings.HasPrefix(text[i:], "\r\n") {
-				continue
+		for i := range len(text) {
+			if mayBreak[text[i]] {
+				r, size := utf8.DecodeRuneInString(text[i:])
+				if !strings.ContainsRune(lineBreaks, r) || strings.HasPrefix(text[i:], "\r\n") {
+					continue
+				}
+				if !yield(number, i+size) {
+					return
+				}
+				number++
 			}
-			if !yield(number, i+utf8.RuneLen(r)) {
-				return
-			}
-			number++
 		}
 		yield(number, len(text))
 	}

@@ -86,12 +86,14 @@ func (s routes) listGroups(ctx context.Context, in *struct {
 	frame.Ordered
 }) (*frame.Reply[client.Page[client.Group]], error) {
 	return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Group], error) {
-		groups := in.Lists(st).Groups(c.Tenant, in.Last, in.Limit)
-		rules := 0
-		for i, g := range groups.Items {
+		t, ids := st.TenantOrNone(c.Tenant), in.Lists(st).GroupIDs(c.Tenant, in.Last, in.Limit)
+		groups, rules := model.Page[*model.Group]{Next: ids.Next}, 0
+		for i, key := range ids.Items {
+			g := t.Group(key)
+			groups.Items = append(groups.Items, g)
 			rules += len(g.Rules) * len(g.RuleSets())
 			if rules > rulesPerPage {
-				groups = in.Lists(st).Groups(c.Tenant, in.Last, i+1)
+				groups.Next = in.Lists(st).GroupIDs(c.Tenant, in.Last, i+1).Next
 				break
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -27,10 +28,21 @@ func FindVM(c *frame.Caller, st *store.View, ref client.VMID) (*model.VM, error)
 }
 
 func VMPage(c *frame.Caller, st *store.View, p model.Page[*model.VM]) client.Page[client.VM] {
-	return frame.Page(c, st, p, func(v *model.VM) client.VM { return VM(c, st, v) })
+	names := map[id.Group]string{}
+	groupName := func(t id.Tenant, g id.Group) string {
+		if names[g] == "" {
+			names[g] = st.GroupName(t, g)
+		}
+		return names[g]
+	}
+	return frame.Page(c, st, p, func(v *model.VM) client.VM { return describeVM(c, st, v, groupName) })
 }
 
 func VM(c *frame.Caller, st *store.View, v *model.VM) client.VM {
+	return describeVM(c, st, v, st.GroupName)
+}
+
+func describeVM(c *frame.Caller, st *store.View, v *model.VM, groupName func(id.Tenant, id.Group) string) client.VM {
 	seen := c.See(st, v)
 	out := client.VM{
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
@@ -51,7 +63,7 @@ func VM(c *frame.Caller, st *store.View, v *model.VM) client.VM {
 	}
 	for i, g := range v.Groups {
 		out.Groups[i] = client.GroupID(g.String())
-		out.GroupNames = append(out.GroupNames, st.GroupName(v.Tenant, g))
+		out.GroupNames = append(out.GroupNames, groupName(v.Tenant, g))
 	}
 	if c.IsOperator() {
 		out.Host, out.HostName = client.HostID(v.Host.String()), frame.HostName(st, v.Host)

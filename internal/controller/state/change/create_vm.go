@@ -54,7 +54,9 @@ func (c *CreateVM) weigh(s *scale) {
 	s.carries(c.Groups...)
 	s.Grants = true
 	s.NewVMs += max(c.Count, 1)
-	s.list(min(max(c.Count, 1), model.MaxVMsPerChange) - 1)
+	vms := min(max(c.Count, 1), model.MaxVMsPerChange)
+	s.list(vms - 1)
+	s.indexes(vms)
 }
 
 // apply leaves hosts and addresses to the end of the change, when it is known which VMs remain.

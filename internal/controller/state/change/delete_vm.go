@@ -11,6 +11,7 @@ func (ref *deleteVMEdit) check() *model.Error {
 
 func (ref *deleteVMEdit) weigh(s *scale) {
 	s.carriesGroupsOf((*model.VMRef)(ref))
+	s.indexes(1)
 	s.Revokes = true
 }
 

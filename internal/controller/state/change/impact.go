@@ -80,6 +80,7 @@ type scale struct {
 	// opened has the groups whose bulk is counted, and blocksRead counts the stored blocks of the sets that are replaced.
 	opened     map[id.Group]bool
 	blocksRead int
+	carried    map[id.Group]int // see carriedBy
 	// withholds says that taking all rules from hosts, or giving them back, is counted. That happens once for a change.
 	withholds bool
 }

@@ -12,8 +12,12 @@ func (s *scale) opensGroup(ref model.GroupRef, merges bool) {
 	if s.state == nil {
 		return
 	}
-	g := s.state.Group(s.change.Tenant, ref)
-	if g == nil || g.Bulk() == 0 || s.opened[g.ID] && !merges {
+	key := s.tenant.GroupID(ref)
+	if s.opened[key] && !merges {
+		return
+	}
+	g := s.tenant.Group(key)
+	if g == nil || g.Bulk() == 0 {
 		return
 	}
 	if s.opened == nil {
@@ -24,7 +28,8 @@ func (s *scale) opensGroup(ref model.GroupRef, merges bool) {
 }
 
 // carriedPerEdit is about how many rules can be sent to a host, or taken from it, for the cost of one edit.
-const carriedPerEdit = 128
+// An egress rule that names one address costs most, since the ledger looks for its VM.
+const carriedPerEdit = 32
 
 // carries counts the rules of the groups that an edit may bring to a VM's host, or take from it.
 func (s *scale) carries(groups ...model.GroupRef) {
@@ -32,7 +37,29 @@ func (s *scale) carries(groups ...model.GroupRef) {
 		return
 	}
 	for _, ref := range groups {
-		s.list(len(s.state.Group(s.change.Tenant, ref).RulesOrNone()) / carriedPerEdit)
+		s.list(s.carriedBy(s.tenant.GroupID(ref)))
+	}
+}
+
+// carriedBy reads a large group only once for the change.
+func (s *scale) carriedBy(key id.Group) int {
+	if edits, known := s.carried[key]; known || key == 0 {
+		return edits
+	}
+	edits := len(s.tenant.PackedGroup(key).Rules()) / carriedPerEdit
+	if edits > 0 {
+		if s.carried == nil {
+			s.carried = map[id.Group]int{}
+		}
+		s.carried[key] = edits
+	}
+	return edits
+}
+
+// indexes counts VMs that are entered in every index or taken out of them, which is worth one more edit for each.
+func (s *scale) indexes(vms int) {
+	if s.state != nil {
+		s.list(vms)
 	}
 }
 

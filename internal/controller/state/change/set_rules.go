@@ -37,6 +37,8 @@ func (s *scale) replaces(group model.GroupRef, list []model.RuleSpec, only *mode
 	}
 	s.unnamedWork += 2 * s.RulesPerGroup
 	s.named += len(added) + len(removed) - 1
+	const comparedPerEdit = 2048 // Each added rule may be held against each removed one.
+	s.list(len(added) * len(removed) / comparedPerEdit)
 	for _, r := range added {
 		s.add(anyCovers(removed, r))
 		s.editsRule(group, r)

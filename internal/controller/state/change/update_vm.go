@@ -173,7 +173,6 @@ func (u *UpdateVM) relabel(old map[string]string) (map[string]string, *model.Err
 func hasGroups(s *store.View, t id.Tenant, update *UpdateVM) bool {
 	v := s.VM(t, update.VM)
 	return v != nil && !slices.ContainsFunc(*update.Groups, func(ref model.GroupRef) bool {
-		g := s.Group(t, ref)
-		return g == nil || !slices.Contains(v.Groups, g.ID)
+		return !slices.Contains(v.Groups, s.TenantOrNone(t).GroupID(ref))
 	})
 }

@@ -14,7 +14,7 @@ type Group struct {
 	Created     Time       `cbor:"5,keyasint"`
 	Version     id.Version `cbor:"6,keyasint" pack:"read"` // of the last change to this record
 	// Rules are distinct, and in the order of policy.Rule.Compare.
-	Rules []policy.Rule `cbor:"7,keyasint,omitempty"`
+	Rules []policy.Rule `cbor:"7,keyasint,omitempty" pack:"read"`
 	// RuleDescriptions are of some of Rules, in the same order.
 	RuleDescriptions []RuleDescription `cbor:"-"`
 	// SetTable says which rule sets hold each of Rules, which is their union.

@@ -391,6 +391,46 @@ func (p PackedGroup) Version() (x id.Version) {
 	return x
 }
 
+// Rules reads that field alone.
+func (p PackedGroup) Rules() (x []policy.Rule) {
+	r := new(pack.NewReader(p))
+	var has uint64
+	has = r.Number()
+	if has&(1<<0) != 0 {
+		r.Number()
+	}
+	if has&(1<<1) != 0 {
+		r.Number()
+	}
+	if has&(1<<2) != 0 {
+		r.Bytes()
+	}
+	if has&(1<<3) != 0 {
+		r.Bytes()
+	}
+	if has&(1<<4) != 0 {
+		r.Number()
+	}
+	if has&(1<<5) != 0 {
+		r.Number()
+	}
+	if has&(1<<6) != 0 {
+		x = make([]policy.Rule, r.Count(15))
+		all2 := r.Take(15 * len(x))
+		for i1 := range x {
+			item, raw := &x[i1], (*[15]byte)(all2[15*i1:])
+			(*item).Direction = policy.Direction(raw[0])
+			(*item).Proto = policy.Proto(raw[1])
+			(*item).Lo = uint16(binary.LittleEndian.Uint16(raw[2:]))
+			(*item).Hi = uint16(binary.LittleEndian.Uint16(raw[4:]))
+			(*item).Peer = id.Group(binary.LittleEndian.Uint32(raw[6:]))
+			(*item).CIDR.Addr = policy.Addr(binary.LittleEndian.Uint32(raw[10:]))
+			(*item).CIDR.Bits = uint8(raw[14])
+		}
+	}
+	return x
+}
+
 // AppendPacked appends the record.
 func (x *Made) AppendPacked(b []byte) []byte { return appendPackedMade(b, x) }
 
@@ -1654,6 +1694,18 @@ var (
 		Ends             []RuleDeadline
 	}(Group{})
 	_ = struct {
+		Direction policy.Direction
+		Proto     policy.Proto
+		Lo        uint16
+		Hi        uint16
+		Peer      id.Group
+		CIDR      policy.Prefix
+	}(policy.Rule{})
+	_ = struct {
+		Addr policy.Addr
+		Bits uint8
+	}(policy.Prefix{})
+	_ = struct {
 		Tenant      id.Tenant
 		Token       TokenID
 		Host        id.Host
@@ -1725,18 +1777,6 @@ var (
 		Attempt    uint64
 	}(ConsoleRelay{})
 	_ = struct {
-		Direction policy.Direction
-		Proto     policy.Proto
-		Lo        uint16
-		Hi        uint16
-		Peer      id.Group
-		CIDR      policy.Prefix
-	}(policy.Rule{})
-	_ = struct {
-		Addr policy.Addr
-		Bits uint8
-	}(policy.Prefix{})
-	_ = struct {
 		Rule policy.Rule
 		Text string
 	}(RuleDescription{})
@@ -1772,4 +1812,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xc0061e5b
+const PackedLayout = 0x07ffd7ef

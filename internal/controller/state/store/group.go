@@ -33,13 +33,22 @@ func (s *View) GroupName(owner id.Tenant, g id.Group) string {
 
 // Groups lists a tenant's groups.
 func (s *View) Groups(owner id.Tenant, cursor string, limit int) model.Page[*model.Group] {
+	t, ids := s.TenantOrNone(owner), s.GroupIDs(owner, cursor, limit)
+	p := model.Page[*model.Group]{Next: ids.Next}
+	for _, key := range ids.Items {
+		p.Items = append(p.Items, t.Group(key))
+	}
+	return p
+}
+
+// GroupIDs is Groups for a caller that may not read them all.
+func (s *View) GroupIDs(owner id.Tenant, cursor string, limit int) model.Page[id.Group] {
 	t := s.tenants.Get(owner)
 	if t == nil {
-		return model.Page[*model.Group]{}
+		return model.Page[id.Group]{}
 	}
-	return pageByName(s, t.GroupNames(), &t.groupRenames, cursor, limit, func(_ string, key id.Group) (*model.Group, bool) {
-		g := t.Group(key)
-		return g, g != nil
+	return pageByName(s, t.GroupNames(), &t.groupRenames, cursor, limit, func(_ string, key id.Group) (id.Group, bool) {
+		return key, t.PackedGroup(key) != nil
 	})
 }
 

@@ -28,6 +28,22 @@ type wideGroup struct {
 	model.Group
 }
 
+// lastEvicted goes round the slots of wideGroups.
+var lastEvicted atomic.Uint32
+
+// slotOfWide returns the slot that has some version of a group, or else a free one, or else the next to be given up.
+// A group may be in any slot, or two that a change reads in turn could evict each other at every edit.
+func slotOfWide(key id.Group) *atomic.Pointer[wideGroup] {
+	const slots = uint32(len(wideGroups))
+	for i := range slots {
+		slot := &wideGroups[(uint32(key)+i)%slots]
+		if wide := slot.Load(); wide == nil || wide.ID == key {
+			return slot
+		}
+	}
+	return &wideGroups[lastEvicted.Add(1)%slots]
+}
+
 // Group returns one of the tenant's groups, or nil. The caller must not modify it.
 func (t *TenantEntry) Group(key id.Group) *model.Group {
 	packed := t.PackedGroup(key)
@@ -39,7 +55,7 @@ func (t *TenantEntry) Group(key id.Group) *model.Group {
 		g.Unpack(new(pack.NewReader(packed)))
 		return g
 	}
-	slot := &wideGroups[int(key)%len(wideGroups)]
+	slot := slotOfWide(key)
 	wide := slot.Load()
 	if wide == nil || wide.packed != &packed[0] {
 		wide = &wideGroup{packed: &packed[0]}

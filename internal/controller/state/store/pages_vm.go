@@ -101,6 +101,21 @@ func (s *View) VMsOn(h *HostEntry) []*model.VM {
 	return vms
 }
 
+// Residents yields one tenant's VMs on a host, by id. It reads none of them.
+func (s *View) Residents(host id.Host, t id.Tenant) iter.Seq[id.VM] {
+	return func(yield func(id.VM) bool) {
+		h := s.hosts.Get(host)
+		if h == nil {
+			return
+		}
+		for v, owner := range h.residents.All() {
+			if numberIn[id.Tenant](owner) == t && !yield(numberIn[id.VM](v)) {
+				return
+			}
+		}
+	}
+}
+
 // StoreVM makes one VM's diff.
 func (s *Txn) StoreVM(diff model.Diff[model.VM]) {
 	for _, store := range vmIndexes {

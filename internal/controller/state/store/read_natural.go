@@ -21,10 +21,9 @@ func (n Natural) Tenants(cursor string, limit int) model.Page[model.Tenant] {
 	return naturalPage(n.state.tenantNames.All(), cursor, limit, func(t id.Tenant) model.Tenant { return n.state.tenants.Get(t).Tenant })
 }
 
-// Groups lists a tenant's groups.
-func (n Natural) Groups(owner id.Tenant, cursor string, limit int) model.Page[*model.Group] {
-	t := n.state.TenantOrNone(owner)
-	return naturalPage(t.GroupNames().From(""), cursor, limit, t.Group)
+// GroupIDs lists a tenant's groups.
+func (n Natural) GroupIDs(owner id.Tenant, cursor string, limit int) model.Page[id.Group] {
+	return naturalPage(n.state.TenantOrNone(owner).GroupNames().From(""), cursor, limit, func(g id.Group) id.Group { return g })
 }
 
 // VMs lists a tenant's VMs. If keep is not nil, it leaves out those that it refuses.
