@@ -87,5 +87,5 @@ func TestAHostHearsOfTheReaderOfAnotherVMsKeptDisk(t *testing.T) {
 	told := f.Assignment(source)
 	parts := f.change(change.Edit{ImportDisk: &change.ImportDisk{VM: db, Kept: kept}}).Amended
 	told.Amend(new(f.Amendment(source, slices.DeleteFunc(parts, func(part model.Amended) bool { return part.Host != source }))))
-	equal(t, "the reader", told.Disk(kept).Reader, vm.HostKey(f.HostEntry(f.vm("db").Host).Key))
+	equal(t, "the reader", told.Disk(kept).Reader, f.HostEntry(f.vm("db").Host).Key)
 }
