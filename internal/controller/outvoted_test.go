@@ -74,7 +74,7 @@ func TestAControllerWhoseResultsDifferTellsNobodyAndStopsNoOther(t *testing.T) {
 				return astray != nil && works(t, astray.Client, reader) && !hasProblem(t, all[0].Client, "controller c")
 			})
 			sound := all[slices.IndexFunc(all, func(c *alterable) bool { return c != astray })]
-			astray.replica.View(func(s *state.Live) { s.TokenWithHash(model.HashToken(reader.Secret)).ReadOnly = false })
+			astray.replica.View(func(s *state.Live) { flip(&s.TokenWithHash(model.HashToken(reader.Secret)).ReadOnly) })
 
 			if _, err := astray.WithToken(reader.Secret).WithRetryFor(0).CreateTenant(ctx, client.TenantSpec{Name: "wrong"}); client.CodeOf(err) != client.CodeUnavailable {
 				t.Errorf("the write gives %v", err)
@@ -99,3 +99,9 @@ func TestAControllerWhoseResultsDifferTellsNobodyAndStopsNoOther(t *testing.T) {
 		})
 	}
 }
+
+// flip is a fault of memory, which no lock orders against its readers.
+//
+//go:norace
+//go:noinline
+func flip(bit *bool) { *bit = !*bit }

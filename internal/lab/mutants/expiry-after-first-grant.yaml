@@ -2,7 +2,7 @@ about: A rebooted host opens its filter before it ends the rules that have expir
 tests:
   - package: internal/lab/sim
     run: TestAHostComesBackWithNoExpiredRule
-    says: delivered
+    says: is leased, and still has the rule
 edits:
   - file: internal/host/agent/core/lease.go
     old: |

@@ -1,7 +1,7 @@
 about: In the eBPF program, a server's own SYN leaves its record of the reverse connection.
 tests:
   - package: internal/host/filter/kernel
-    run: TestSameVerdictsAsTheGoFilter/^0$
+    run: TestSameVerdictsAsTheGoFilter/^2$
     says: "want: "
 edits:
   - file: internal/host/filter/kernel/program/flow.go

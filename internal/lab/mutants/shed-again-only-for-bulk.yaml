@@ -2,7 +2,7 @@ about: A tenant that is shed already is shed again only for a bulky change.
 tests:
   - package: internal/lab/sim
     run: TestASmallChangeOfAShedTenantGetsNoHostFenced
-    says: the host is dark for the other tenant
+    says: a host was fenced
 edits:
   - file: internal/host/agent/core/shed.go
     old: |

@@ -71,6 +71,12 @@ func TestAHostComesBackWithNoExpiredRule(t *testing.T) {
 		w.send(tenant, w.allowFor(tenant.groups[0], fromOutside, time.Second))
 		w.pass(12 * time.Second)
 		w.lasting(time.Second, w.begin("reboot", true, h), h.powerOff())
+		// The host's next request ends the rule too, in the same instant here, so no packet could show this.
+		h.beforeExtend = func() {
+			if s, err := h.filter.State(); err != nil || s.Expiry.Next != 0 {
+				w.fail(Progress, "%s is leased, and still has the rule", h.name)
+			}
+		}
 		w.await(10*time.Second, "a new lease", h.leased)
 		w.callFromOutside(h, tenant, 3*time.Second)
 		w.expiriesHeld = false

@@ -126,6 +126,9 @@ func (p *process) EndLease() error {
 
 // Extend implements filter.Filter.
 func (p *process) Extend(t time.Time) error {
+	if p.beforeExtend != nil {
+		p.beforeExtend()
+	}
 	return p.write(func() error {
 		if p.handling == wire.KindVia && !p.w.net.open(p.node, p.w.controllers[0].node) {
 			p.w.saw(GrantRelayed)

@@ -36,6 +36,9 @@ type host struct {
 
 // machine is a server. Its filter and VMs stand for the kernel and its guests, and outlive the agent.
 type machine struct {
+	// beforeExtend, if set, sees the filter as each lease is about to open it.
+	beforeExtend func()
+
 	*node
 	// outdated says that its agents know only a controller that is gone.
 	outdated bool
