@@ -35,7 +35,8 @@ func (c *controller) stepLoop(ctx context.Context) {
 			c.contact.follow(c.Now(), is.term)
 		}
 		out := c.replica.Step(c.Now, replica.Peer(is.leader), is.term)
-		if out.Lead != nil && c.propose(c.log.ProposeAsLeader, out.Lead) != nil {
+		inTerm := func(command []byte) error { return c.log.ProposeAsLeader(is.term, command) }
+		if out.Lead != nil && c.propose(inTerm, out.Lead) != nil {
 			c.replica.Refused()
 		}
 		recent.follow(c.Now(), *is)

@@ -339,9 +339,9 @@ func (n *Node) announceLeaders() {
 // may be lost even if it returns nil.
 func (n *Node) Propose(command []byte) error { return n.propose(n.core.Propose, command) }
 
-// ProposeAsLeader is Propose for a command that must be logged in this replica's present term or not at all.
-func (n *Node) ProposeAsLeader(command []byte) error {
-	return n.propose(n.core.ProposeAsLeader, command)
+// ProposeAsLeader is Propose for a command that must be logged in a term that this replica leads, or not at all.
+func (n *Node) ProposeAsLeader(term uint64, command []byte) error {
+	return n.propose(func(command []byte) error { return n.core.ProposeAsLeader(term, command) }, command)
 }
 
 func (n *Node) propose(propose func([]byte) error, command []byte) error {

@@ -27,7 +27,7 @@ func TestEveryReplicaWritesAndReads(t *testing.T) {
 		c.verify(1, 2, 3)
 	}
 	follower, _ := others(c.settle(1, 2, 3))
-	if err := c.replicas[follower].ProposeAsLeader(nil); !errors.Is(err, ErrNotLeader) {
+	if err := c.replicas[follower].ProposeAsLeader(c.replicas[follower].Status().Term, nil); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("a follower's ProposeAsLeader: %v", err)
 	}
 	if err := c.replicas[1].Propose(make([]byte, 17<<20)); !errors.Is(err, ErrTooLarge) {

@@ -53,7 +53,7 @@ type leaderState struct {
 
 // Effects is what a Step asks of its caller. Any of it may be lost, but Refused must follow if the log does not take Lead.
 type Effects struct {
-	// Propose goes to the log through whichever replica leads, and Lead only if this one does.
+	// Propose goes to the log through whichever replica leads, and Lead only if this one does, in the step's term.
 	// The caller dates them.
 	Propose []apply.Command
 	Lead    *apply.Command

@@ -154,7 +154,7 @@ func (c *controller) wantStep() {
 func (c *controller) step() {
 	leader, term := c.raft.Leader()
 	effects := c.replica.Step(c.clock, replica.Peer(leader), term)
-	if effects.Lead != nil && c.raft.ProposeAsLeader(c.clock(), effects.Lead.Encode()) != nil {
+	if effects.Lead != nil && c.raft.ProposeAsLeader(c.clock(), term, effects.Lead.Encode()) != nil {
 		c.replica.Refused()
 	}
 	// A refused proposal is one more that was lost.

@@ -92,10 +92,10 @@ func (c *Core) forward(now time.Time) {
 	}
 }
 
-// ProposeAsLeader is Propose for a command that must be logged in this replica's present term or not at all.
+// ProposeAsLeader is Propose for a command that must be logged in a term that this replica leads, or not at all.
 // Rollouts wait for such commands, which are few, so they wait for one Pace less.
-func (c *Core) ProposeAsLeader(command []byte) error {
-	if !c.leads() {
+func (c *Core) ProposeAsLeader(term uint64, command []byte) error {
+	if !c.Leads(term) {
 		return ErrNotLeader
 	}
 	c.lead.urgent = true

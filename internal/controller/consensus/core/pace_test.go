@@ -38,7 +38,10 @@ func TestOnlyTheLeadersOwnCommandsPassThePace(t *testing.T) {
 	expect("the election", nil, 0)
 	expect("an idle log", c.Propose([]byte("a")), 1)
 	expect("within the pace", c.Propose([]byte("b")), 1)
-	expect("the leader's own, with the one that waited", c.ProposeAsLeader([]byte("c")), 3)
+	if c.ProposeAsLeader(c.Status().Term-1, []byte("stale")) == nil {
+		t.Error("the leader took a command that it had made in an earlier term")
+	}
+	expect("the leader's own, with the one that waited", c.ProposeAsLeader(c.Status().Term, []byte("c")), 3)
 	expect("within the pace again", c.Propose([]byte("d")), 3)
 	now = now.Add(time.Second)
 	expect("after the pace", nil, 4)

@@ -194,10 +194,10 @@ func (r *Replica) Propose(now time.Time, command []byte) error {
 	return r.core.Propose(command)
 }
 
-// ProposeAsLeader logs a command in this replica's present term as leader, or not at all.
-func (r *Replica) ProposeAsLeader(now time.Time, command []byte) error {
+// ProposeAsLeader logs a command in a term that this replica leads, or not at all.
+func (r *Replica) ProposeAsLeader(now time.Time, term uint64, command []byte) error {
 	defer r.settle(now)
-	return r.core.ProposeAsLeader(command)
+	return r.core.ProposeAsLeader(term, command)
 }
 
 // Read calls done once the machine holds everything that was committed before the call.
