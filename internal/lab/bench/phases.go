@@ -151,8 +151,10 @@ func (r *run) profileInto(ctx context.Context, dir string, length time.Duration)
 	take := func(name string, from func() (fleet.Profiles, error)) {
 		wg.Go(func() {
 			p, err := from()
-			if path := filepath.Join(dir, name); err == nil {
-				err = errors.Join(os.WriteFile(path+".cpu", p.CPU, 0o644), os.WriteFile(path+".heap", p.Heap, 0o644))
+			for suffix, profile := range map[string][]byte{".cpu": p.CPU, ".heap": p.Heap, ".trace": p.Trace} {
+				if len(profile) > 0 {
+					err = errors.Join(err, os.WriteFile(filepath.Join(dir, name+suffix), profile, 0o644))
+				}
 			}
 			if err != nil {
 				r.say("no profile of %s: %v", name, err) // a fault may have ended it

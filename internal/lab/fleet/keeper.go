@@ -228,11 +228,15 @@ func (k *Keeper) Status(_ None, s *Status) error {
 	return errors.Join(statErr, statusErr)
 }
 
-// Profile returns the controller's profiles: its CPU for a time, then its heap.
+// Profile returns the controller's profiles: its CPU for a time, then its heap, then a second's trace.
 func (k *Keeper) Profile(length time.Duration, p *Profiles) (err error) {
-	if p.CPU, err = k.fetch(fmt.Sprint("profile?seconds=", max(1, int(length.Seconds())))); err == nil {
-		p.Heap, err = k.fetch("heap")
+	if p.CPU, err = k.fetch(fmt.Sprint("profile?seconds=", max(1, int(length.Seconds())))); err != nil {
+		return err
 	}
+	if p.Heap, err = k.fetch("heap"); err != nil {
+		return err
+	}
+	p.Trace, err = k.fetch("trace?seconds=1")
 	return err
 }
 

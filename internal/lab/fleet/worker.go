@@ -301,8 +301,8 @@ func (w *Worker) Collect(_ None, e *Entries) error {
 	return nil
 }
 
-// Profiles are one process's, in pprof's format.
-type Profiles struct{ CPU, Heap []byte }
+// Profiles are one process's, in pprof's format. A controller's include a trace of Go's scheduler.
+type Profiles struct{ CPU, Heap, Trace []byte }
 
 // Profile returns the worker's profiles.
 func (w *Worker) Profile(length time.Duration, p *Profiles) (err error) {
@@ -322,7 +322,7 @@ func OwnProfiles(ctx context.Context, length time.Duration) (Profiles, error) {
 	}
 	pprof.StopCPUProfile()
 	err := pprof.WriteHeapProfile(&heap)
-	return Profiles{cpu.Bytes(), heap.Bytes()}, err
+	return Profiles{CPU: cpu.Bytes(), Heap: heap.Bytes()}, err
 }
 
 // Close ends the hosts.
