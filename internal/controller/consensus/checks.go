@@ -37,6 +37,7 @@ func (n *Node) showResults() {
 		if n.Halted() != nil { // The machine may have shown nothing.
 			return
 		}
+		traceEntry("shown", is.Index, 0)
 		if is.Reads > was.Reads {
 			n.completeReads(is.Reads)
 		}

@@ -110,6 +110,7 @@ func (a *applier) run(task core.Task) error {
 			a.bytes += commandWeight + len(command)
 		}
 		var own []Check
+		traceEntry("applying", task.Last.Index, len(task.Commands))
 		if len(task.Commands) > 0 {
 			if a.cfg.Checker != nil {
 				a.cfg.Checker.Expect(task.Checked)
@@ -119,6 +120,7 @@ func (a *applier) run(task core.Task) error {
 		} else {
 			a.bytes += commandWeight // or a log of pulses alone would grow for ever
 		}
+		traceEntry("applied", task.Last.Index, len(task.Commands))
 		if a.do(func(time.Time) { a.core.Applied(task.Last, own) }) == nil && !a.snapshotting.Load() && a.snapshotDue() {
 			a.snapshotting.Store(true)
 			a.startCount()

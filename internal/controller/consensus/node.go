@@ -249,6 +249,7 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	now := boottime.Now()
 	f(now)
 	effects = n.core.Effects(now)
+	traceEffects(&effects)
 	if r := n.gathering.Load(); r != nil && !n.core.Gathering(r.ticket) {
 		n.gathering.Store(nil) // before any of the effects, so that every reader of the batch began before it left
 	}
@@ -317,10 +318,12 @@ func (n *Node) tick() {
 
 func (n *Node) writeLog() {
 	for writes := range n.writes.batches(n.ctx) {
+		traceWrites("writing", writes)
 		if err := n.store.write(writes); err != nil {
 			n.diskFailed(err)
 			return
 		}
+		traceWrites("written", writes)
 		n.post(func(time.Time) { n.core.Written(len(writes)) })
 	}
 }
@@ -346,6 +349,7 @@ func (n *Node) ProposeAsLeader(term uint64, command []byte) error {
 
 func (n *Node) propose(propose func([]byte) error, command []byte) error {
 	var refused error
+	traceEntry("proposed", 0, 1)
 	stopped := n.do(func(time.Time) { refused = propose(command) })
 	return cmp.Or(stopped, refused)
 }

@@ -236,6 +236,7 @@ func (t *transport) serve(secure *tls.Conn) error {
 		if err != nil {
 			return err
 		}
+		traceMessage("receive", c.peer, &m)
 		at, isSnapshot := m.Snapshot()
 		if isSnapshot {
 			if err := t.receiveSnapshot(c, at); err != nil {
