@@ -41,7 +41,6 @@ type benchFlags struct {
 	hostCores      int
 	reads          float64
 	brief          bool
-	timeSpent      bool
 }
 
 func benchCommand() *cobra.Command {
@@ -71,7 +70,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&f.ControllerThreads, "controller-threads", 0, "give each controller this GOMAXPROCS (default: by the number of cores)")
 	flags.BoolVar(&f.IgnoreHolds, "ignore-holds", false, "send every change, as a client does that ignores Palisade-Hold-Ms")
 	flags.BoolVar(&f.brief, "brief", false, "print a few lines in place of the report's JSON")
-	flags.BoolVar(&f.timeSpent, "time-spent", false, "add to the summary where each phase's time went")
+	flags.BoolVar(&f.TimeSpent, "time-spent", false, "add to the summary where each phase's time went")
 	flags.BoolVar(&f.ColdStart, "cold-start", false, "end by cutting the power of every node, and time their return")
 	flags.StringVar(&f.record, "record", "", "save the record in this `FILE`, for the check command")
 	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the controllers, a worker and the driver to this `FOLDER`")
@@ -160,7 +159,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	report.WriteSummary(f.Progress)
-	if f.timeSpent {
+	if f.TimeSpent {
 		report.WriteTimeSpent(f.Progress)
 	}
 	if f.brief {

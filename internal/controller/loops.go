@@ -50,6 +50,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 			c.broadcast(out.ToOthers)
 		}
 		if out.Backlog != nil {
+			out.Backlog.Line, out.Backlog.Idle = c.log.ApplierLine()
 			c.writes.Hear(out.Backlog)
 		}
 		timer.Reset(out.Again.Sub(c.Now()))

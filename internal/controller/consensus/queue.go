@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"time"
 )
 
 // queue passes items to one consumer, in batches, without ever blocking a producer. The zero value is empty.
@@ -12,6 +13,10 @@ type queue[T any] struct {
 	items  []T
 	weight int
 	wake   chan struct{} // set while the consumer waits
+	// since is when the first of the items came, or else when the consumer began to wait.
+	since time.Time
+	// waited is how long the first of the last batch did, and idle how long the consumer has in all.
+	waited, idle time.Duration
 }
 
 func (q *queue[T]) push(items ...T) { q.offer(0, 0, items...) }
@@ -25,6 +30,13 @@ func (q *queue[T]) offer(weight, limit int, items ...T) {
 	defer q.mu.Unlock()
 	if q.weight+weight > limit {
 		return
+	}
+	if len(q.items) == 0 {
+		now := time.Now()
+		if q.wake != nil {
+			q.idle += now.Sub(q.since)
+		}
+		q.since = now
 	}
 	q.items, q.weight = append(q.items, items...), q.weight+weight
 	if q.wake != nil {
@@ -58,7 +70,22 @@ func (q *queue[T]) take() ([]T, <-chan struct{}) {
 	items := q.items
 	q.items, q.weight = nil, 0
 	if len(items) == 0 {
-		q.wake = make(chan struct{})
+		q.wake, q.since = make(chan struct{}), time.Now()
+	} else {
+		q.waited = time.Since(q.since)
 	}
 	return items, q.wake
+}
+
+// line returns how long the first item of the last batch waited, or that of the next has if that is longer. It also returns all the consumer's idle time.
+func (q *queue[T]) line() (wait, idle time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case q.wake != nil:
+		return 0, q.idle + time.Since(q.since)
+	case len(q.items) == 0:
+		return q.waited, q.idle
+	}
+	return max(q.waited, time.Since(q.since)), q.idle
 }

@@ -16,6 +16,7 @@ type lane struct {
 	nodes     map[nodeName]*node
 	mostNodes int
 	pace      pace
+	parked    int // requests, in parked flows
 }
 
 type nodeName struct {
@@ -146,8 +147,10 @@ func (l *lane) setParked(now time.Time, flow *node, parked bool) {
 	}
 	flow.parked = parked
 	if parked {
+		l.parked += flow.line.Len()
 		l.queue(now, flow.parent, -flow.queued)
 	} else {
+		l.parked -= flow.line.Len()
 		l.queue(now, flow.parent, flow.queued)
 	}
 	flow.review()

@@ -16,6 +16,7 @@ func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) bool {
 	shut := s.logRefuses(now, &Request{Tenant: tenant, Token: token, Class: Revocation}) &&
 		s.logRefuses(now, &Request{Tenant: tenant, Token: token}) && !s.betterElsewhere(now)
 	if shut {
+		s.stats.Refused++
 		s.usage.add(tenant, use{asked: logCost(1, 0)})
 	}
 	return shut

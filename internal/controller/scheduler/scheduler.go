@@ -54,6 +54,9 @@ type Scheduler struct {
 	tickets uint64
 	waiting int
 	decided []*Ticket
+
+	stats     Stats
+	countedAt time.Time
 }
 
 type check struct {
@@ -94,12 +97,13 @@ func (s *Scheduler) Submit(now time.Time, r Request) (*Ticket, Outcome) {
 	case refused && s.betterElsewhere(now):
 		return nil, Outpaced
 	case refused:
+		s.stats.Refused++
 		return nil, Overloaded
 	}
 	s.tickets++
-	s.waiting++
 	l := s.lane(&r)
 	t := &Ticket{Request: r, number: s.tickets, flow: l.join(&r), arrived: now}
+	s.count(t, 1)
 	t.slotsBefore = t.flow.slotsLasted
 	if r.InDoubt {
 		t.element = t.flow.line.PushFront(t)
@@ -113,7 +117,10 @@ func (s *Scheduler) Submit(now time.Time, r Request) (*Ticket, Outcome) {
 }
 
 // Withdraw takes back a request that still waits.
-func (s *Scheduler) Withdraw(now time.Time, t *Ticket) { s.drop(now, t, Withdrawn) }
+func (s *Scheduler) Withdraw(now time.Time, t *Ticket) {
+	s.countWaits(now)
+	s.drop(now, t, Withdrawn)
+}
 
 // Finish reports that a request was applied here, at a version, or else timed out.
 func (s *Scheduler) Finish(now time.Time, t *Ticket, applied bool, version id.Version) {
@@ -146,6 +153,7 @@ func (s *Scheduler) Hear(now time.Time, b *Backlog) {
 	if b.WritesOff {
 		s.recovery.lose(now, timing.Turn)
 	}
+	s.window.line = b.Line
 	s.credit.hear(now, b)
 	s.unpark(now, &s.credit.parked)
 }
@@ -228,6 +236,7 @@ func earlier(a, b time.Time) time.Time {
 
 // wake keeps time in which the log had nothing to do, or this process stood still, from counting against anyone.
 func (s *Scheduler) wake(now time.Time) {
+	s.countWaits(now)
 	s.recovery.notePause(now)
 	if s.queued()+s.load() == 0 {
 		s.window.workedAt = now
@@ -245,6 +254,16 @@ func (s *Scheduler) load() int { return s.urgent.all.load + s.ordinary.all.load 
 
 func (s *Scheduler) queued() int { return s.urgent.all.queued + s.ordinary.all.queued }
 
+func (s *Scheduler) full() bool { return s.load()-s.window.large >= s.window.size }
+
+// count adds a request to those that wait, or takes it away.
+func (s *Scheduler) count(t *Ticket, n int) {
+	s.waiting += n
+	if t.flow.parked {
+		s.lane(&t.Request).parked += n
+	}
+}
+
 // mayStart keeps a tenant to its part of the window, and large requests to theirs.
 func (s *Scheduler) mayStart(tenant *node) bool {
 	if tenant.next.large() && s.window.large >= s.window.size {
@@ -255,7 +274,7 @@ func (s *Scheduler) mayStart(tenant *node) bool {
 
 // startNext starts the request whose turn it is, or parks its flow if it lacks credit or the slot. It reports whether there was one.
 func (s *Scheduler) startNext(now time.Time) bool {
-	if s.queued() == 0 || s.load()-s.window.large >= s.window.size || s.credit.fleet.drowning(now, s.credit.owed) {
+	if s.queued() == 0 || s.full() || s.credit.fleet.drowning(now, s.credit.owed) {
 		return false
 	}
 	urgent, ordinary := s.urgent.next(s.mayStart), s.ordinary.next(s.mayStart)
@@ -334,7 +353,14 @@ func (s *Scheduler) dequeue(now time.Time, t *Ticket, outcome Outcome) {
 	flow := t.flow
 	flow.line.Remove(t.element)
 	t.element, t.Outcome = nil, outcome
-	s.waiting--
+	s.count(t, -1)
+	switch outcome {
+	case Started:
+		s.stats.Started++
+	case Overloaded:
+		s.stats.Refused++
+	default:
+	}
 	s.lane(&t.Request).queue(now, flow, -t.price())
 	if flow.line.Len() == 0 {
 		flow.parked, flow.heldSince = false, time.Time{}

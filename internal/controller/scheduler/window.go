@@ -28,6 +28,8 @@ const (
 type window struct {
 	size, least int
 	large       int // the part of the load that large requests make
+	// line is how long committed commands wait for the applier.
+	line time.Duration
 	// commit is the time that disks and distance explain. A write spends any more behind other writes.
 	commit time.Duration
 	// quickest is that of the last write that was alone in the log, or of any quicker one since.

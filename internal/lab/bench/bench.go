@@ -58,6 +58,8 @@ type Options struct {
 	ProfileDir string
 	// ProfilePhases gives each phase profiles of its own, in a folder within ProfileDir.
 	ProfilePhases bool
+	// TimeSpent has the report follow the controllers' queues second by second.
+	TimeSpent bool
 	// ColdStart ends the run by cutting the power of everything and timing its return.
 	ColdStart bool
 	// Progress receives a line now and then.

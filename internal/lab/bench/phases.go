@@ -50,6 +50,7 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 		r.sendProbes, r.sendReads, r.raceReads, r.injectFaults, r.profile, r.showProgress,
 		func(ctx context.Context) error { return r.followUsage(ctx, before, report) },
 		func(ctx context.Context) error { return r.followMachines(ctx, report) },
+		func(ctx context.Context) error { r.followQueues(ctx, report); return nil },
 		func(ctx context.Context) error { r.followStages(ctx, staged, report); return nil },
 	} {
 		jobs.Go(func() {

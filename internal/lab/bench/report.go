@@ -31,9 +31,10 @@ type Report struct {
 	// ColdStartS, if it was asked for, is the time from a power cut of every node until every VM ran again.
 	ColdStartS float64 `json:"cold_start_s,omitempty"`
 	Load
-	Reads    *Reads       `json:"reads,omitempty"`
-	StagesMs *StageReport `json:"stages_ms,omitempty"`
-	Flood    *FloodReport `json:"flood,omitempty"`
+	Reads    *Reads        `json:"reads,omitempty"`
+	StagesMs *StageReport  `json:"stages_ms,omitempty"`
+	Queues   []QueueSecond `json:"queues,omitempty"`
+	Flood    *FloodReport  `json:"flood,omitempty"`
 	// ListSwapsMs are the times to enforced of the swaps of address lists, which are not among the changes.
 	ListSwapsMs *Times `json:"list_swaps_ms,omitempty"`
 	// NotEnforced counts the changes that were not enforced, by cause.

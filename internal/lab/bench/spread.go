@@ -212,6 +212,7 @@ func (r *Report) WriteTimeSpent(w io.Writer) {
 		p.StagesMs.write(w)
 		p.Machines.write(w)
 	}
+	r.writeQueues(w)
 }
 
 func (s Spread) write(w io.Writer, name string) {

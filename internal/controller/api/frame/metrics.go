@@ -43,7 +43,7 @@ func newMetrics(s *Server) *metrics {
 	for code := range statuses {
 		m.refusals.WithLabelValues(string(code)) // so that the first one shows as an increase
 	}
-	s.Opts.Registry.MustRegister(m.toEnforced, &m.stages, m.refusals,
+	s.Opts.Registry.MustRegister(m.toEnforced, &m.stages, m.refusals, s.Writes,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.Fleet.MustRegister(m.joins, m.fences, m.lost)
 	return m
