@@ -79,7 +79,7 @@ func (a *answer) line(change *client.Change) bool {
 		a.Header().Set("X-Accel-Buffering", "no") // for proxies
 	}
 	a.Allow(answerTime)
-	_ = marshal(a, *change)
+	a.encode(*change, false)
 	if a.replaced {
 		return false
 	}

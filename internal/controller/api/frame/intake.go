@@ -11,7 +11,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/node/arrival"
-	"github.com/palisade-cloud/palisade/internal/node/coalesce"
 )
 
 const (
@@ -55,14 +54,14 @@ func (l *intake) Accept() (net.Conn, error) {
 	shared := conn.(*share.Conn)
 	l.server.Memory.NoteBeside(connectionCost)
 	shared.AfterClose(func() { l.server.Memory.NoteBeside(-connectionCost) })
-	c := &intakeConn{Conn: coalesce.Conn{Conn: conn}, shared: shared, arrivals: shared.Conn.(*arrival.Conn), intake: l}
+	c := &intakeConn{Conn: conn, shared: shared, arrivals: shared.Conn.(*arrival.Conn), intake: l}
 	c.waste(handshakeTime)
 	return c, nil
 }
 
 // intakeConn is a client's connection. Its methods for requests do nothing on nil, which stands for a local or a test's one.
 type intakeConn struct {
-	coalesce.Conn
+	net.Conn
 	shared   *share.Conn
 	arrivals *arrival.Conn
 	intake   *intake

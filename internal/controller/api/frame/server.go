@@ -16,11 +16,11 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/http2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/api/h2"
 	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -185,6 +185,9 @@ func (s *Server) OpenAPI() *huma.OpenAPI { return s.Huma.OpenAPI() }
 
 // NewServer returns an HTTP server with the limits that the API needs.
 func NewServer(handler http.Handler, secure *tls.Config) *http.Server {
+	if secure = secure.Clone(); secure != nil {
+		secure.DynamicRecordSizingDisabled = true // Each record is a system call, and no client acts on part of an answer.
+	}
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         secure,
@@ -199,15 +202,11 @@ func NewServer(handler http.Handler, secure *tls.Config) *http.Server {
 			// Thousands of changes may wait on one connection for a dead host's lease.
 			MaxConcurrentStreams: 10_000,
 			SendPingTimeout:      30 * time.Second,
+			PingTimeout:          15 * time.Second,
 			WriteByteTimeout:     answerTime,
-			MaxReadFrameSize:     16 << 10, // each connection keeps a buffer of its largest frame
-			// Versions never repeat, so a table of headers costs more than it saves. Zero would mean the default.
-			// The decoder's table must keep its default, which clients use until they have seen the server's settings.
-			MaxEncoderHeaderTableSize: 1,
 		},
 	}
-	// The default scheduler looks at every open stream for each frame. This fails only for cipher suites that HTTP/2 bars.
-	_ = http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}) //nolint:staticcheck // nothing replaces it
+	h2.Configure(server)
 	return server
 }
 
