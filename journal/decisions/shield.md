@@ -8,7 +8,7 @@
 | How the machine's own calls get their answers | The first trial used `ct state`. That has Linux track all of the machine's flows, which on a controller includes every host's datagrams, and a full table drops packets. A dynamic set, which only packets from a shut address fill, costs the other traffic one lookup. |
 | Who writes the rules | The agent could, but a controller has no privilege, and the rules must precede the network at a boot. So one small unit serves both, and follows a file. |
 | How a host learns of the confirmation | A field of the profile would send every profile again after each barrier. Each grant now carries the version up to which the fleet's changes are enforced, and one at which the state had the request's addresses as that host's. |
-| When an address shuts again | Never, while the machine has it. A restore forgets closures and confirms nothing for a while, which is just when the operator needs to log in. This made it unsafe to forget the addresses of a host that is declared off, so they now stay closed until its removal. |
+| When an address shuts again | Never, while the machine has it and [stays up](#a-confirmation-ends-with-its-boot). A restore forgets closures and confirms nothing for a while, which is just when the operator needs to log in. This made it unsafe to forget the addresses of a host that is declared off, so they now stay closed until its removal. |
 
 ## Why the TTL
 
@@ -52,6 +52,21 @@ Palisade cannot check for such a device beforehand either, since the path to an 
 
 For the restore, the owner could shut the address when it hears of the new epoch, but it may not hear, and the operator needs it just then. The other hosts could keep their old bars, which needs a union of two bounded lists, leaves `explain` wrong, and misses moved tunnels. Neither was built.
 
-A host that is declared off in the hold lists nothing, and when it boots its shield admits what it had. It cannot tell that boot from one in an outage. To shut gained addresses at every boot would close this, but a host whose routes come from a peer with a low TTL could then never rejoin. So the closure is one of the revocations that the operator repeats after a restore, and the manual says so.
+## A confirmation ends with its boot
+
+A host that is declared off in a restore's hold lists nothing, and at its next boot its shield admitted what it had. That was the leak `off-host-address-forgotten`. The host cannot tell that boot from one in an outage, so it must treat both alike.
+
+| option | why not |
+| --- | --- |
+| The operator closes the address by hand | It was the way round, and needs a memory that the backup lacks. |
+| Hosts that rejoin tell the restored cluster what they barred | After a site's loss all have rebooted, and know nothing. Saving the bars still assumes that a host which knew returns. |
+| Shut every address at a boot | It is sound. But after a power cut a far operator would find every address shut, and a host whose routes come from a peer with a low TTL could never rejoin. |
+| **Shut only gained addresses at a boot** | Chosen. |
+
+The list notes in which boot the cluster confirmed each gained address, and the shield admits it only in that boot. A host that stays up needs no more, since the hold waits for its list, and one that is declared off is off.
+The addresses of the first list stay open, so the way by which the machine was installed always works. They were never confirmed in the first place, and every report of the host names them, so a backup lacks them only if it is older than the first list. That includes a backup of 0.5.0 from before the host gained the address, which brings back that release's lack of a shield for it. A gained address is after a boot exactly as it was when it was new: it can call out, and admits near callers and management networks.
+
+A controller's list outlasts boots, since a restore keeps no controller, and far voters could not otherwise form the quorum that confirms. On a machine that is both, the host's doubt wins.
+The tunnel's address used to count as confirmed at the join. A join can move it, so it now waits for the join's barrier, as the NAT address does.
 
 The rules add two hooks to every host, and the cap adds three calls to each packet for the outside. Their cost has not been measured.

@@ -23,6 +23,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/tally"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
@@ -61,6 +62,10 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 		return err
 	}
 	defer udp.Close()
+	boot, err := boottime.Boot()
+	if err != nil {
+		return err
+	}
 	plane, err := flags.open(h, log)
 	if err != nil {
 		return err
@@ -80,7 +85,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	return agent.Run(ctx, agent.Config{
 		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, Peers: h.Peers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Certificate: h.HostCredentials, Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
-		Names: plane.names, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel), ReachableFile: h.Path(reachable.File),
+		Names: plane.names, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel), ReachableFile: h.Path(reachable.File), Boot: boot,
 		Tally: tally.Open(plane.filter, filepath.Join(h.DataDir(), "tally"), log),
 		// A host's shutdown stops its guests before its agent, and a restart of the agent does not.
 		HostStops: func() bool { return qemu.HostStops(qemuDir(filepath.Dir(h.DataDir()))) },

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/internal/host/shield"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
@@ -30,7 +31,11 @@ func shieldCommand() *cobra.Command {
 			if lower {
 				return shield.Lower()
 			}
-			var s shield.Shield
+			boot, err := boottime.Boot()
+			if err != nil {
+				return err
+			}
+			s := shield.Shield{Boot: boot}
 			for _, dir := range dirs {
 				s.Files = append(s.Files, filepath.Join(dir, reachable.File))
 			}

@@ -56,8 +56,8 @@ type Config struct {
 	Resolvers []policy.Addr
 	// Addresses lists, in order, all those at which the host may answer other machines.
 	Addresses func() ([]policy.Addr, error)
-	// ReachableFile goes with Addresses, and keeps those at which it may take calls.
-	ReachableFile string
+	// ReachableFile goes with Addresses, and keeps those at which it may take calls in the boot that Boot names.
+	ReachableFile, Boot string
 
 	// Dial must make connections that fail soon once their path is dead.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)

@@ -22,6 +22,8 @@ import (
 type Shield struct {
 	// Files are the reachable.Lists of the machine's nodes. With none, there is no table.
 	Files []string
+	// Boot names this boot of the machine.
+	Boot string
 	// Management are the networks that may call any address.
 	Management []netip.Prefix
 
@@ -58,21 +60,21 @@ func (s *Shield) Refresh() error {
 
 // open returns nil if no node has a list. With an error, it returns what it could read.
 func (s *Shield) open() (*netipx.IPSet, error) {
-	var admitted []netip.Addr
+	var lists []*reachable.List
 	var listed bool
 	var unread error
 	for _, file := range s.Files {
 		list, err := reachable.Read(file)
 		listed, unread = listed || list != nil || err != nil, errors.Join(unread, err)
 		if list != nil {
-			admitted = append(admitted, list.Addresses...)
+			lists = append(lists, list)
 		}
 	}
 	if !listed {
 		return nil, nil
 	}
 	_, forVMs, unlisted := Addresses()
-	open, invalid := withNonUnicast(slices.Concat(admitted, forVMs)).IPSet()
+	open, invalid := withNonUnicast(slices.Concat(reachable.Admitted(s.Boot, lists...), forVMs)).IPSet()
 	return open, errors.Join(unread, unlisted, invalid)
 }
 

@@ -51,8 +51,8 @@ func newSite(t *testing.T) *site {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), reachable.File)
 	s := &site{T: t, own: []policy.Addr{policy.AddrFrom(enrolled)}}
-	s.keeper = reachable.Open(file, s.own, slog.Default())
-	s.shield = Shield{Files: []string{file}, Management: []netip.Prefix{netip.PrefixFrom(office, 32)}}
+	s.keeper = reachable.OpenOnHost(file, "first", s.own, slog.Default())
+	s.shield = Shield{Files: []string{file}, Boot: "first", Management: []netip.Prefix{netip.PrefixFrom(office, 32)}}
 	router, err := namespace.New()
 	s.ok(err)
 	s.hub, err = namespace.NewHub(router)
@@ -155,6 +155,24 @@ func TestACallerWhoseTTLNoVMCanHaveIsNeverLockedOut(t *testing.T) {
 	s := newSite(t)
 	s.sendWithTTL(policy.MaxOutsideTTL + 1)
 	s.expect("with no daemon", stranger, s.gain("198.51.100.7", ""), true)
+}
+
+func TestAfterABootAGainedAddressWaitsForTheClusterAndTheFirstDoesNot(t *testing.T) {
+	s := newSite(t)
+	gained, ofController := s.gain("198.51.100.7", ""), filepath.Join(t.TempDir(), reachable.File)
+	s.hear(s.own)
+	reachable.Open(ofController, s.own, slog.Default())
+	s.shield = Shield{Files: append(s.shield.Files, ofController), Boot: "second", Management: s.shield.Management}
+	s.ok(s.machine.Do(s.shield.Refresh))
+	s.expect("with no daemon", stranger, gained, false)
+	s.expect("with no daemon", stranger, enrolled, true)
+	s.expect("from a management network", office, gained, true)
+	s.keeper = reachable.OpenOnHost(s.shield.Files[0], "second", s.own, slog.Default())
+	s.hear(nil)
+	s.expect("while the cluster lacks it", stranger, gained, false)
+	s.expect("while the cluster lacks it", stranger, enrolled, true)
+	s.hear(s.own)
+	s.expect("once it is barred again", stranger, gained, true)
 }
 
 // The agent forwards its VMs' queries with their TTL.

@@ -36,13 +36,19 @@ func TestAHostsAddressInAClosedNetworkStaysClosedAsThatOpens(t *testing.T) {
 
 // takesCalls has a host's agent bring its list of reachable addresses up to date, and reads that as its shield would.
 func takesCalls(t *testing.T, m *host, file string, a policy.Addr) bool {
-	view, _ := m.agent.core.ReachableView()
-	reachable.Open(file, nil, slog.Default()).Follow(view, view.Own)
+	return takesCallsIn(t, "first boot", m, file, a)
+}
+
+func takesCallsIn(t *testing.T, boot string, m *host, file string, a policy.Addr) bool {
+	keeper := reachable.OpenOnHost(file, boot, nil, slog.Default())
+	if view, heard := m.agent.core.ReachableView(); heard {
+		keeper.Follow(view, view.Own)
+	}
 	list, err := reachable.Read(file)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return slices.Contains(list.Addresses, a.IP())
+	return slices.Contains(reachable.Admitted(boot, list), a.IP())
 }
 
 // gains gives the first host an address.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -11,18 +12,18 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
 
 // restoreStory has two tenants, each with a VM on a host of its own that is no witness. The first has a floating address.
 // The backup is taken before since runs. Only the first host then finds the restored controller, until the story ends.
 // The record cannot show a history that goes back, so it is not judged.
-func restoreStory(t *testing.T, since, story func(w *world, first, second *host)) {
+func restoreStory(t *testing.T, since, story func(w *world, first, second *host), afterwards ...func(*world)) {
 	t.Helper()
 	t.Parallel()
 	w := newWorld(1, nil)
@@ -62,6 +63,9 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 		w.await(4*timing.Lease, "the restore to be enforced", func() bool { return w.truth.Settled(w.tenants[0].id) })
 		if !hosts[0].serves(w.tenants[0]) {
 			w.fail(Progress, "the restore is enforced, and %s does not serve its tenant", hosts[0].name)
+		}
+		for _, f := range afterwards {
+			f(w)
 		}
 	})
 	for _, v := range w.outcome.Violations {
@@ -170,24 +174,38 @@ func TestNoHostServesWithoutTheBarOfAnAddressThatWasGainedAfterTheBackup(t *test
 	})
 }
 
-// The second host's shield admits the address from its next boot, which may come long before it lists that.
-func TestKnownAnAddressThatAHostGainedIsOpenOnceARestoreHasDeclaredItOff(t *testing.T) {
-	gained := policy.Addr(198<<24 | 51<<16 | 100<<8 | 7)
-	var open bool
-	restoreStory(t, func(w *world, first, second *host) {
-		second.agent.handle(func(now time.Time) { second.agent.core.SetAddresses(now, []policy.Addr{gained}) })
-		w.await(timing.Lease, "the address to be barred", func() bool { return first.outside.Closes(gained) })
+// The second host boots while it cannot reach the restored cluster, which has stopped waiting for it.
+func TestAnAddressThatAHostGainedIsShutOnceARestoreHasDeclaredItOff(t *testing.T) {
+	gained, file := policy.Addr(198<<24|51<<16|100<<8|7), filepath.Join(t.TempDir(), reachable.File)
+	gain := func(h *host) {
+		h.agent.handle(func(now time.Time) { h.agent.core.SetAddresses(now, []policy.Addr{gained}) })
+	}
+	var unbarred, confirmed bool
+	restoreStory(t, func(w *world, _, second *host) {
+		gain(second)
+		w.await(timing.Lease, "the address to take calls", func() bool { return takesCalls(t, second, file, gained) })
 	}, func(w *world, first, second *host) {
-		heal := w.net.sever([]*node{second.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
+		boot, heal := second.powerOff(), w.net.sever([]*node{second.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
 		w.pass(2 * timing.Lease)
 		w.administer(apply.Command{DeclareHostOff: &apply.HostCommand{Host: second.id}})
-		w.lasting(5*timing.Lease, heal)
-		w.every(func() time.Duration { return 10 * time.Millisecond }, func() bool {
-			open = open || first.serves(w.tenants[0]) && !first.outside.Closes(gained)
+		boot()
+		w.lasting(3*timing.Lease, heal)
+		w.every(func() time.Duration { return 50 * time.Millisecond }, func() bool {
+			if second.agent == nil {
+				return true
+			}
+			gain(second)
+			open := first.serves(w.tenants[0]) && !first.outside.Closes(gained)
+			unbarred, confirmed = unbarred || open, takesCallsIn(t, "second boot", second, file, gained)
+			if open && confirmed {
+				w.fail(Progress, "the address takes calls while %s lets its VMs reach it", first.name)
+			}
 			return true
 		})
+	}, func(w *world) {
+		w.await(timing.Lease, "the restored cluster to let VMs reach the address", func() bool { return unbarred })
+		w.await(6*timing.Lease, "the address to take calls again", func() bool { return confirmed })
 	})
-	known.Issue(t, open)
 }
 
 func TestNoHostServesInTheHoldIfAnotherHasMovedSinceTheBackup(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -22,9 +23,23 @@ const format = 1
 // A List is where a machine takes every call.
 type List struct {
 	Format int `json:"format"`
-	// Addresses are the machine's own. One stays for as long as the machine has it, so no outage or restore can lock an operator out.
+	// Addresses are the machine's own. One stays for as long as the machine has it, so no outage or restore shuts it under a caller.
 	// It goes as soon as the machine has lost it, which is a minute before the cluster is told.
 	Addresses []netip.Addr `json:"addresses"`
+	// Gained are those of a host's Addresses that its first list lacked, each with the latest boot in which the cluster confirmed it.
+	Gained map[netip.Addr]string `json:"gained,omitempty"`
+}
+
+// Admitted returns the addresses at which a machine with some lists takes every call in a boot. An address that its host gained in
+// an earlier boot is not among them until the cluster confirms it again, whatever a controller's list says: the cluster may have gone
+// back to a backup that lacks it, and declared the host off. A host that stays up is waited for, and lists its addresses.
+func Admitted(boot string, lists ...*List) (admitted []netip.Addr) {
+	for _, l := range lists {
+		admitted = append(admitted, l.Addresses...)
+	}
+	return slices.DeleteFunc(admitted, func(a netip.Addr) bool {
+		return slices.ContainsFunc(lists, func(l *List) bool { return cmp.Or(l.Gained[a], boot) != boot })
+	})
 }
 
 // Read returns nil if there is no such file.
@@ -40,7 +55,9 @@ func Read(path string) (*List, error) {
 
 // A Keeper follows a machine's views.
 type Keeper struct {
-	path  string
+	path string
+	// boot is empty on a controller.
+	boot  string
 	log   *slog.Logger
 	write func(path string, value any) error
 	// list also has the addresses that linger, so that one which comes back takes calls at once. saved is what the file was last known to have.
@@ -48,6 +65,13 @@ type Keeper struct {
 	unsaved     bool
 	// awaited is the oldest view that is not known to be enforced.
 	awaited *policy.AddressView
+}
+
+// OpenOnHost is Open for an agent, whose host may belong to a cluster that is restored while it is off. No controller outlasts a restore.
+func OpenOnHost(path, boot string, own []policy.Addr, log *slog.Logger) *Keeper {
+	k := Open(path, own, log)
+	k.boot = boot
+	return k
 }
 
 // Open goes on from the last list. A first list admits the addresses that the machine has now, since somebody may be logged in through any of them.
@@ -84,19 +108,24 @@ func (k *Keeper) Follow(v policy.AddressView, present []policy.Addr) (stuck []po
 	}
 
 	present = slices.Sorted(slices.Values(present))
-	kept, next := new(List), &List{Format: format}
+	kept, next := &List{Gained: map[netip.Addr]string{}}, &List{Format: format, Gained: map[netip.Addr]string{}}
 	for _, a := range v.Own {
-		if k.list.has(a) || slices.Contains(v.Joined, a) || enforced != nil && records(enforced, a) && records(&v, a) {
-			kept.Addresses = append(kept.Addresses, a.IP())
-			if _, has := slices.BinarySearch(present, a); has {
-				next.Addresses = append(next.Addresses, a.IP())
-			}
+		confirmedIn, gained := k.list.Gained[a.IP()]
+		confirmed := slices.Contains(v.Joined, a) || enforced != nil && records(enforced, a) && records(&v, a)
+		if listed := k.list.has(a); confirmed && (gained || !listed) {
+			confirmedIn = k.boot
+		} else if !listed {
+			continue
+		}
+		kept.add(a, confirmedIn)
+		if _, has := slices.BinarySearch(present, a); has {
+			next.add(a, confirmedIn)
 		}
 	}
 	k.list = kept
 
 	read, _ := Read(k.path)
-	if k.saved = cmp.Or(read, k.saved, new(List)); read == nil || !slices.Equal(read.Addresses, next.Addresses) {
+	if k.saved = cmp.Or(read, k.saved, new(List)); read == nil || !slices.Equal(read.Addresses, next.Addresses) || !maps.Equal(read.Gained, next.Gained) {
 		k.save(next)
 	}
 	for _, ip := range k.saved.Addresses {
@@ -114,6 +143,13 @@ func (k *Keeper) save(next *List) {
 	}
 	if k.unsaved = err != nil; err == nil {
 		k.saved = next
+	}
+}
+
+// add takes no boot for an address that outlasts boots.
+func (l *List) add(a policy.Addr, confirmedIn string) {
+	if l.Addresses = append(l.Addresses, a.IP()); confirmedIn != "" {
+		l.Gained[a.IP()] = confirmedIn
 	}
 }
 

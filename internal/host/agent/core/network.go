@@ -152,9 +152,9 @@ func (c *Core) ReachableView() (policy.AddressView, bool) {
 	if c.profile == nil {
 		return policy.AddressView{}, false
 	}
-	joined := []policy.Addr{c.profile.Tunnel.Addr} // Its enrolment waited for every host.
+	var joined []policy.Addr
 	if session := id.Version(c.memo.Session); session != 0 && session <= c.recorded.enforced {
-		joined = append(joined, c.profile.NAT)
+		joined = []policy.Addr{c.profile.Tunnel.Addr, c.profile.NAT}
 	}
 	return policy.AddressView{Recorded: c.recorded.addrs, At: c.recorded.at, Enforced: c.recorded.enforced, Own: c.addresses, Joined: joined}, true
 }
