@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -34,10 +35,25 @@ func (c *copies) Apply(commands [][]byte) {
 func (*copies) Snapshot() func(io.Writer) error { return func(io.Writer) error { return nil } }
 func (*copies) Restore(io.Reader) error         { return nil }
 
+// unvisited is a listener that nobody calls. A real one would hold up a virtual clock.
+type unvisited struct {
+	context.Context
+	close context.CancelFunc
+}
+
+func (l unvisited) Accept() (net.Conn, error) { <-l.Done(); return nil, net.ErrClosed }
+func (l unvisited) Close() error              { l.close(); return nil }
+func (unvisited) Addr() net.Addr              { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
+
 func TestALargeCommandIsNotSentAgainAsSoonAsASmallOne(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, submitLargeThenSmall)
+}
+
+func submitLargeThenSmall(t *testing.T) {
 	dir, logged := t.TempDir(), new(copies)
-	listener := apitest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	var listener unvisited
+	listener.Context, listener.close = context.WithCancel(t.Context())
 	c := &controller{Config: Config{Now: time.Now, Wall: time.Now}, log: apitest.Must(consensus.Open(consensus.Config{
 		ID: 1, Cluster: "test", Dir: dir + "/log", MembersFile: dir + "/members", AppliedFile: dir + "/applied", Listener: listener, Machine: logged,
 		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
