@@ -52,7 +52,7 @@ func agentCommand() *cobra.Command {
 	plane.register(cmd)
 	cmd.Flags().BoolVar(&cuttable, demo.CutFlag, false, "let the demo cut this agent off")
 	cobra.CheckErr(cmd.Flags().MarkHidden(demo.CutFlag))
-	cmd.AddCommand(agentJoinCommand(), stopGuestsCommand(), resumeGuestsCommand(), sealStoreCommand(), unsealStoreCommand())
+	cmd.AddCommand(agentJoinCommand(), agentCheckCommand(), stopGuestsCommand(), resumeGuestsCommand(), sealStoreCommand(), unsealStoreCommand())
 	return cmd
 }
 

@@ -93,6 +93,11 @@ func isolateCluster(cmd *cobra.Command, cfg *local.Config, filter string) error 
 	case doors == nil:
 		return nil
 	}
+	return runIsolated(doors...)
+}
+
+// runIsolated ends as a copy of the program does that runs away from the machine's network. It returns only if that cannot start.
+func runIsolated(doors ...*os.File) error {
 	status, err := namespace.Isolate(doors...)
 	if err == nil {
 		os.Exit(status)

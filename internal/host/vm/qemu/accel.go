@@ -22,6 +22,12 @@ var emulation = accelerator{option: "tcg,tb-size=64", oddKiB: 8}
 
 var hardwareVirtualization = regexp.MustCompile(`(?m)^flags\s*:.* (vmx|svm)( |$)`)
 
+// WhyEmulated says why this machine's guests do without KVM, or is nil if they use it.
+func WhyEmulated() error {
+	_, err := kvm()
+	return err
+}
+
 // kvm says why KVM cannot be used, if it cannot. Leaving that to QEMU is not
 // enough: a paravirtual /dev/kvm opens without VT-x or AMD-V, and then fails in
 // the guest's boot loader.
