@@ -118,3 +118,7 @@ The rest is of the third run, whose patch only multiplies `maxWindow` and `least
 3. **The log's window probably starves the applier.** A controller that is short of CPU narrows its window to 128 small writes. At a commit of 100 ms, five such pass 6,400 a second, which is about what the first two runs served, while the first's applier was half idle. The windows' sizes were not recorded. The wider window refused far less of the burst.
    It was not kept, since six of admission's tests then fail. Under a flood, the controllers' own commands and revocations wait longer. The window must follow the log's rate and delay, and not a constant.
 4. **The job of 30,000 VMs** still has nearly all the refusals, and its backlog delays other tenants for 10 s.
+
+## What the queue's spells and the commits wait for
+
+The question for many machines: what starts a spell, and where do a commit's 46 ms go? One machine cannot bear the whole load, so it shows neither.
