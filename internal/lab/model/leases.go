@@ -37,7 +37,9 @@ type Leases struct {
 	Failover bool
 	// Lags lets every leader grant from a state that is behind the log, and waive a grant's version.
 	Lags bool
-	Flaw LeaseFlaw
+	// Newcomers lets the leader excuse a session from barriers until it first grants it a lease. Otherwise every session counts as having had one.
+	Newcomers bool
+	Flaw      LeaseFlaw
 }
 
 // LeaseFlaw is a deliberate fault in the protocol.
@@ -57,34 +59,40 @@ const (
 	ReturnBeforeClose  LeaseFlaw = "a host gives its lease back while its filter is open"
 	AnswerAfterReturn  LeaseFlaw = "a host uses an answer that comes after it has given its lease back"
 	ReturnedResumes    LeaseFlaw = "an agent takes up a session that was given back"
+	FirstLeaseWaived   LeaseFlaw = "a host takes a session's first lease from a waived grant"
+	FirstLeaseVouched  LeaseFlaw = "a host takes a session's first lease from the witnesses"
 )
 
 // Faults of replicas and leaders.
 const (
-	GrantWithoutRead   LeaseFlaw = "a replica grants from its own copy"
-	NoteAfterRead      LeaseFlaw = "the leader notes a grant after it has confirmed the read"
-	NoteAtAnother      LeaseFlaw = "one leader notes a grant and the next confirms the read"
-	ReadWithoutQuorum  LeaseFlaw = "a deposed leader confirms a read"
-	ElectionNotNoted   LeaseFlaw = "a new leader takes no host as granted"
-	CampaignNoted      LeaseFlaw = "a new leader counts from the start of its campaign"
-	FencedIsGranted    LeaseFlaw = "a fenced session gets a grant"
-	UnseenFence        LeaseFlaw = "a leader counts acknowledgements of a fence that it has not seen committed"
-	ProposalAsCommit   LeaseFlaw = "a barrier counts from its proposal"
-	BarrierFromCommit  LeaseFlaw = "a barrier counts from its commit, though the leader has yet to apply it"
-	BarrierBeforeTerm  LeaseFlaw = "a new leader counts a barrier from when it applied that as a follower"
-	WaiverNotNoted     LeaseFlaw = "a waived grant is noted like any other"
-	GrantBeforeCatchUp LeaseFlaw = "a new leader grants before it has applied what earlier ones logged"
-	FenceSeenLate      LeaseFlaw = "a leader grants from an older state than that in which it has seen a fence"
-	CommitCoversVouch  LeaseFlaw = "a barrier's commit also bounds the vouches"
-	CommitLosesSession LeaseFlaw = "a session is lost as soon as a barrier is clear of it"
-	AnyTokenAcks       LeaseFlaw = "an acknowledgement stands for sessions of other tokens"
-	JoinDropsOlder     LeaseFlaw = "a join ends older sessions without a wait"
-	OneSeatShort       LeaseFlaw = "a fence waits for one seat too few"
-	OldPanelForgotten  LeaseFlaw = "an old panel's vouches are forgotten once the host has acknowledged the new one"
-	OldPanelSkipped    LeaseFlaw = "a fence waits only for the newest panel"
-	OffNeverVouched    LeaseFlaw = "a seat that is declared off is taken never to have vouched"
-	SeatStaysOff       LeaseFlaw = "a seat stays off after its host has joined again"
-	ReturnEndsLatest   LeaseFlaw = "a return ends whichever session is the host's latest"
+	GrantWithoutRead    LeaseFlaw = "a replica grants from its own copy"
+	NoteAfterRead       LeaseFlaw = "the leader notes a grant after it has confirmed the read"
+	NoteAtAnother       LeaseFlaw = "one leader notes a grant and the next confirms the read"
+	ReadWithoutQuorum   LeaseFlaw = "a deposed leader confirms a read"
+	ElectionNotNoted    LeaseFlaw = "a new leader takes no host as granted"
+	CampaignNoted       LeaseFlaw = "a new leader counts from the start of its campaign"
+	FencedIsGranted     LeaseFlaw = "a fenced session gets a grant"
+	UnseenFence         LeaseFlaw = "a leader counts acknowledgements of a fence that it has not seen committed"
+	ProposalAsCommit    LeaseFlaw = "a barrier counts from its proposal"
+	BarrierFromCommit   LeaseFlaw = "a barrier counts from its commit, though the leader has yet to apply it"
+	BarrierBeforeTerm   LeaseFlaw = "a new leader counts a barrier from when it applied that as a follower"
+	WaiverNotNoted      LeaseFlaw = "a waived grant is noted like any other"
+	GrantBeforeCatchUp  LeaseFlaw = "a new leader grants before it has applied what earlier ones logged"
+	FenceSeenLate       LeaseFlaw = "a leader grants from an older state than that in which it has seen a fence"
+	CommitCoversVouch   LeaseFlaw = "a barrier's commit also bounds the vouches"
+	CommitLosesSession  LeaseFlaw = "a session is lost as soon as a barrier is clear of it"
+	AnyTokenAcks        LeaseFlaw = "an acknowledgement stands for sessions of other tokens"
+	JoinDropsOlder      LeaseFlaw = "a join ends older sessions without a wait"
+	OneSeatShort        LeaseFlaw = "a fence waits for one seat too few"
+	OldPanelForgotten   LeaseFlaw = "an old panel's vouches are forgotten once the host has acknowledged the new one"
+	OldPanelSkipped     LeaseFlaw = "a fence waits only for the newest panel"
+	OffNeverVouched     LeaseFlaw = "a seat that is declared off is taken never to have vouched"
+	SeatStaysOff        LeaseFlaw = "a seat stays off after its host has joined again"
+	ReturnEndsLatest    LeaseFlaw = "a return ends whichever session is the host's latest"
+	OlderSessionExcused LeaseFlaw = "a leader excuses a session that joined under an earlier one"
+	GrantedIsExcused    LeaseFlaw = "a session stays excused until it says that it has a lease"
+	ExcuseOutlastsTerm  LeaseFlaw = "a deposed leader goes on excusing a session, and a later term logs the result"
+	FirstGrantBehind    LeaseFlaw = "a first grant names an older version than its session is excused from"
 )
 
 // Faults of witnesses.
@@ -136,6 +144,7 @@ type LeaseState struct {
 	off        Mask                 // seats
 	joins      [maxTokens + 1]uint8 // by token: the session that a join on its way to the log follows, or 0
 	returned   Mask                 // the sessions whose return is on its way to the log
+	unleased   Mask                 // the sessions that have had no lease
 
 	machines  [2]machine
 	request   request
@@ -183,6 +192,7 @@ func (m Leases) Next(s LeaseState, visit func(Step, LeaseState)) {
 	m.logSteps(s, settled)
 	m.electionSteps(s, settled)
 	m.grantSteps(s, settled)
+	m.firstLeaseSteps(s, settled)
 	m.requestSteps(s, settled)
 	for i, h := range s.machines {
 		if h.token != 0 {
@@ -289,6 +299,12 @@ func (m Leases) admit(s *LeaseState, token uint8) {
 		s.leader.lost |= Of(int(now.latest))
 	}
 	s.tokens[now.latest+1] = token
+	if m.Newcomers {
+		s.unleased |= Of(int(now.latest + 1))
+		if s.leader.role == leading || m.Flaw == OlderSessionExcused {
+			s.leader.newcomers |= Of(int(now.latest + 1))
+		}
+	}
 	s.append(view{now.latest + 1, false, now.panel})
 }
 

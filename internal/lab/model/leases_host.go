@@ -108,7 +108,8 @@ func (m Leases) requestSteps(s LeaseState, visit func(Step, LeaseState)) {
 		return
 	}
 	s.request.used = true
-	if i := int(r.machine); r.granted != 0 {
+	first := s.unleased.has(int(r.session))
+	if i := int(r.machine); r.granted != 0 && (!first || r.granted > 1 || m.Flaw == FirstLeaseWaived) {
 		next := s
 		if r.granted > s.machines[i].head && m.Flaw != GrantWithoutUpdate {
 			m.update(&next, i, r.granted)
@@ -116,7 +117,7 @@ func (m Leases) requestSteps(s LeaseState, visit func(Step, LeaseState)) {
 		visit(Step{"the host uses the grant", 0, 0}, next)
 	}
 	for panel, seats := range m.Panels {
-		if r.panels.has(panel) && (r.vouched&seats).size() >= majority(seats.size()) {
+		if r.panels.has(panel) && (r.vouched&seats).size() >= majority(seats.size()) && (!first || m.Flaw == FirstLeaseVouched) {
 			visit(Step{"the host uses the vouches of panel %[1]d", panel, 0}, s)
 		}
 	}

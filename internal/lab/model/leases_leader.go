@@ -31,6 +31,10 @@ type leaderState struct {
 	// By token: the newest version acknowledged, and the newest panel acknowledged before then.
 	acked, knewPanel [maxTokens + 1]uint8
 
+	// newcomers are the sessions that joined in its term, and that it has not granted. excused is, by session, the version that it has let each pass.
+	newcomers Mask
+	excused   [maxSessions + 1]uint8
+
 	// What it has concluded.
 	cleared uint8
 	lost    Mask
@@ -56,6 +60,8 @@ func (m Leases) grantable(s *LeaseState) (oldest, newest uint8) {
 	switch l := s.leader; {
 	case !m.Lags:
 		return s.version, s.version
+	case l.role == leading && m.Flaw == FirstGrantBehind && l.newcomers.has(int(s.now().latest)) && !s.now().fenced:
+		return s.first(func(v view) bool { return v.latest == s.now().latest }), s.applied()
 	case l.role == leading && m.Flaw != FenceSeenLate:
 		return s.applied(), s.applied()
 	case l.role == deposed && m.Flaw != GrantBeforeCatchUp:
@@ -101,6 +107,7 @@ func (m Leases) grantSteps(s LeaseState, visit func(Step, LeaseState)) {
 		}
 		next, noted := s, s.leader.role == leading && r.armed() && m.Flaw != NoteAfterRead && live(version)
 		next.request.reader, next.request.read, next.leader.granted = s.leader.role, version, s.leader.granted || noted
+		m.noteGrant(&next, session)
 		visit(Step{"whoever leads notes the request, and reads version %[1]d", int(version), 0}, next)
 		if m.Lags {
 			next.request.read, next.leader.waived = 1, s.leader.waived || noted && m.Flaw != WaiverNotNoted
@@ -125,6 +132,30 @@ func (m Leases) grantSteps(s LeaseState, visit func(Step, LeaseState)) {
 	}
 }
 
+func (m Leases) noteGrant(s *LeaseState, session uint8) {
+	if s.leader.role == leading && m.Flaw != GrantedIsExcused {
+		s.leader.newcomers &^= Of(int(session))
+	}
+}
+
+// firstLeaseSteps gives a session its first lease by another request than the one that the search follows.
+func (m Leases) firstLeaseSteps(s LeaseState, visit func(Step, LeaseState)) {
+	for i, h := range s.machines {
+		for version, newest := m.grantable(&s); s.unleased.has(int(h.session)) && version <= newest; version++ {
+			if v := s.views[version]; v.latest != h.session || v.fenced {
+				continue
+			}
+			next := s
+			if version > h.head {
+				m.update(&next, i, version)
+			}
+			m.noteGrant(&next, h.session)
+			next.unleased &^= Of(int(h.session))
+			visit(Step{"session %[1]d gets its first lease, at version %[2]d", int(h.session), int(version)}, next)
+		}
+	}
+}
+
 // conclude calls sessions lost, and barriers clear, as soon as the leader may.
 func (m Leases) conclude(s *LeaseState) {
 	l, r := &s.leader, s.request
@@ -134,6 +165,9 @@ func (m Leases) conclude(s *LeaseState) {
 	saw, off := s.applied(), s.off
 	if l.role == deposed {
 		saw, off = l.saw, l.sawOff
+	}
+	if m.Flaw == ExcuseOutlastsTerm && l.newcomers.has(int(s.now().latest)) {
+		saw = s.applied()
 	}
 	// The barriers up to this one count from before the request was armed.
 	early := saw
@@ -151,6 +185,10 @@ func (m Leases) conclude(s *LeaseState) {
 		}
 		// A session has no lease without the version of its join.
 		reached = max(reached, s.first(func(v view) bool { return v.latest == session }))
+		if l.newcomers.has(int(session)) {
+			l.excused[session] = saw
+		}
+		reached = max(reached, l.excused[session])
 
 		fenced := session <= s.views[saw].fences() || m.Flaw == UnseenFence && session <= s.now().fences()
 		unvouched := fenced && m.unvouched(s, session, s.views[saw].panel, off)

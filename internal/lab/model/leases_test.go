@@ -24,6 +24,9 @@ func TestLeases(t *testing.T) {
 		"lagging leaders": {Leases{Panels: []Mask{Of(0)}, Sessions: 2, Changes: 1, Failover: true, Lags: true}, []LeaseFlaw{
 			BarrierFromCommit, BarrierBeforeTerm, WaiverNotNoted, GrantBeforeCatchUp, FenceSeenLate,
 		}},
+		"newcomers": {Leases{Panels: []Mask{Of(0)}, Sessions: 2, Changes: 1, Failover: true, Lags: true, Newcomers: true}, []LeaseFlaw{
+			FirstLeaseWaived, FirstLeaseVouched, OlderSessionExcused, GrantedIsExcused, ExcuseOutlastsTerm, FirstGrantBehind,
+		}},
 		"witness faults": {Leases{Panels: []Mask{Of(0, 1)}, Sessions: 1, Changes: 1, WitnessFaults: 2}, []LeaseFlaw{
 			OffNeverVouched, SeatStaysOff, VouchAfterRestart, VouchBeforeStore, LostTimesAreNever, LossNotStored,
 			FencesLostAtStart, CloneAcksForSeat, OldRosterStands, RosterKeptTooSoon, RosterOutlastsOff, ResignedVouches, ResignationStands,
@@ -48,6 +51,7 @@ func TestLeases(t *testing.T) {
 	holds(t, "large: clone, panel change", Leases{Panels: []Mask{Of(0), Of(1)}, Sessions: 2, Clone: true})
 	holds(t, "large: lagging leaders, panel change, witness fault", Leases{Panels: []Mask{Of(0, 1), Of(1, 2)}, Sessions: 1, WitnessFaults: 1, Failover: true, Lags: true})
 	holds(t, "large: lagging leaders, clone, return", Leases{Panels: []Mask{Of(0)}, Sessions: 2, Returns: 1, Clone: true, Failover: true, Lags: true})
+	holds(t, "large: newcomers, clone, return", Leases{Panels: []Mask{Of(0)}, Sessions: 2, Changes: 1, Returns: 1, Clone: true, Failover: true, Newcomers: true})
 	holds(t, "large: five seats", Leases{Panels: []Mask{Of(0, 1, 2, 3, 4), Of(1, 2, 3, 4, 5)}, Sessions: 1})
 	holds(t, "large: growing fleet", Leases{Panels: []Mask{0, Of(0), Of(0, 1)}, Sessions: 2, Reboots: 1, WitnessFaults: 1})
 	holds(t, "large: panel change, witness fault, failover", Leases{Panels: []Mask{Of(0, 1), Of(1, 2)}, Sessions: 1, WitnessFaults: 1, Failover: true})
