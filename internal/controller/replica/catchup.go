@@ -11,6 +11,7 @@ import (
 )
 
 // catchups answers for the tenants that a pull names. It leaves out any that would hold the others up, and the host then pulls that one alone.
+// A cold host can use none of its changes before it has all, so it is sent up to a stride of them together.
 func (r *Replica) catchups(ledger *rollout.Ledger, h *hostCopy, p *wire.Pull) (list []wire.Catchup) {
 	edits := 0
 	for _, l := range p.Tenants {
@@ -19,7 +20,7 @@ func (r *Replica) catchups(ledger *rollout.Ledger, h *hostCopy, p *wire.Pull) (l
 			continue
 		}
 		c := h.feeds[i].catchup(ledger, h.Host, l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
-		if len(p.Tenants) > 1 && (c.Size() > r.smallPull() || c.From != 0 && edits > p.Stride) {
+		if len(p.Tenants) > 1 && (c.Size() > r.smallPull() && (!p.Cold || l.Head == 0) || c.From != 0 && edits > p.Stride) {
 			continue
 		}
 		if c.From != 0 {

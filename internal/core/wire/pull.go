@@ -30,7 +30,7 @@ type Pull struct {
 	Head  id.Version `cbor:"3,keyasint,omitempty"`
 	Start Start      `cbor:"4,keyasint,omitzero"` // as in an Ack
 	// Tenants asks for each one's changes after its head, or for its snapshot if that head is zero.
-	// A tenant whose answer is large is left out, unless it is the only one.
+	// A tenant whose answer is large is left out, unless it is the only one, or the pull is Cold and asks for its changes.
 	Tenants policy.Lags `cbor:"5,keyasint,omitempty"`
 	// Stride is about how many bytes of one tenant's changes the host can apply at once.
 	Stride int `cbor:"6,keyasint,omitempty"`
@@ -39,7 +39,7 @@ type Pull struct {
 	VMsAt id.Version `cbor:"8,keyasint,omitempty"`
 	// Directory asks for the entries of all hosts.
 	Directory bool `cbor:"9,keyasint,omitempty"`
-	// Cold says that the host has neither a lease nor a session. No traffic and no barrier waits for it, so other hosts go first.
+	// Cold says that the host has no lease, and has asked for none in its session. No traffic and no barrier waits for it, so other hosts go first.
 	Cold bool `cbor:"11,keyasint,omitempty"`
 }
 

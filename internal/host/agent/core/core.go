@@ -146,6 +146,8 @@ type Core struct {
 	witness *lease.Witness
 	// revokedAt is zero, or the newest version at which the host is known to be revoked.
 	revokedAt id.Version
+	// claimed says that the holder has asked for a lease.
+	claimed bool
 	// grants wait for the filter to hold their versions.
 	grants []grant
 	// waiver is zero, or when the host asked for the newest of them whose version is waived.
@@ -272,7 +274,7 @@ func (c *Core) setMemo(m memo) {
 
 // newHolder makes the answers to all earlier requests worthless.
 func (c *Core) newHolder() {
-	c.holder, c.served = lease.NewHolder(c.Rand), false
+	c.holder, c.claimed, c.served = lease.NewHolder(c.Rand), false, false
 	c.grants, c.waiver, c.overdue = nil, time.Time{}, 0
 	c.holder.Seated = c.memo.Seated
 }

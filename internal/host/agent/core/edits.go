@@ -91,7 +91,7 @@ func (c *Core) takeEdit(e policy.Edit, p *policy.Update) {
 func (c *Core) reach(now time.Time, t id.Tenant, head id.Version, cut bool, p *policy.Update) {
 	if _, lags := c.searchLag(t); lags || head < p.To {
 		l := c.leaveAt(now, t, head)
-		l.wanted, l.cut, l.drained = cut, cut, l.drained || !cut
+		l.wanted, l.cut = cut, cut
 	}
 }
 

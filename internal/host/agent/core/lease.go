@@ -101,14 +101,14 @@ func (c *Core) ask(now time.Time) {
 		c.holder.Rest(now, timing.Renew)
 		return
 	}
-	due := c.holder.Due
+	due, session := c.holder.Due, c.claim(now)
 	attempt, a := c.holder.Ask(now), c.acknowledgement(now, 0)
 	if c.isCold(now) && !due.IsZero() {
 		c.holder.Due = c.holder.Due.Add(slack(now, due))
 	}
 	runsOut := c.runsOut(now)
 	a.Request = &wire.Request{
-		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
+		ID: attempt.ID, Session: session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
 		// A host that has gone deaf since its grant is pulling nothing, and a waiver would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
@@ -125,8 +125,7 @@ func (c *Core) ask(now time.Time) {
 	if c.Certificate != nil {
 		a.Request.CertificateEnds = c.Certificate.Expires().Unix()
 	}
-	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
-	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned && c.departure == staying && !c.farBehind(now) {
+	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned && c.departure == staying && !c.catchesUp(now) {
 		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel, NAT: c.natAddr, KeptFloating: c.memo.KeptFloating}
 	}
 	c.send(c.NthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
@@ -190,7 +189,7 @@ func (c *Core) HearsNoController(now time.Time) bool {
 // answered takes what a replica's update says of a request.
 func (c *Core) answered(now time.Time, a *wire.Answer) {
 	asked, own := c.holder.Asked(a.Request)
-	if own && c.memo.Session == 0 {
+	if own && !c.claimed {
 		c.term = a.Term
 	}
 	switch {
@@ -201,7 +200,7 @@ func (c *Core) answered(now time.Time, a *wire.Answer) {
 		}
 	case c.memo.Session == 0 && a.Joining:
 		c.holder.Proposed(now, asked)
-	case c.memo.Session == 0 && (c.leasedUntil.IsZero() || c.farBehind(now)):
+	case c.memo.Session == 0 && c.leasedUntil.IsZero() || c.catchesUp(now):
 		c.holder.Rest(now, timing.Renew) // it must wait its turn
 	case c.memo.Session == 0:
 		c.holder.Rest(now, timing.MaxRetry)

@@ -46,8 +46,6 @@ type lag struct {
 	wanted bool
 	// cut says that the last changes to come were more than a stride.
 	cut bool
-	// drained says that all the changes that a replica had have come at least once, so the rest are recent.
-	drained bool
 	// replaced says that a snapshot has already come in place of its changes, and was too slow to end the lag.
 	replaced bool
 	// asks counts the host's requests for its lease since began, and asksPreparing those that it made while it prepared the tenant's snapshots.

@@ -172,11 +172,7 @@ func (c *Core) planPulls(now time.Time) {
 func (c *Core) pullTenants(now time.Time) {
 	ps := &c.pulls
 	var lacking policy.Lags
-	far := c.farBehind(now)
 	for _, l := range c.behind {
-		if far && l.drained {
-			continue // it falls behind again until the others have come, and would keep taking their room
-		}
 		wanted := l.wanted || now.After(c.leasedUntil) // a dark host does not wait to see what the next update brings
 		if wanted && ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, false) }) == 0 {
 			lacking = append(lacking, policy.Lag{Tenant: l.tenant, Head: l.head})
@@ -202,6 +198,8 @@ func (c *Core) pullTenants(now time.Time) {
 		snapshot, large := l.Head == 0, has(ps.large, l.Tenant)
 		room := ps.count(func(p *Pull) bool { return p.alone && p.asksFirstFor(snapshot) }) < largePulls
 		switch {
+		case !snapshot && c.isCold(now): // no lease waits for the small ones, and each would fall behind again while the next came
+			changes = append(changes, l)
 		case room && (large || few && !snapshot):
 			c.beginPull(now, &Pull{Pull: wire.Pull{Tenants: policy.Lags{l}}, alone: true})
 		case large:
@@ -256,20 +254,6 @@ func (c *Core) beginPull(now time.Time, p *Pull) {
 	c.restartPull(now, p, c.NthReplica(p.moves))
 }
 
-// farBehind reports that a dark host has yet to get what it missed of some tenant. If it joined now, it would hold every barrier until it was fenced.
-// Only a host with a session can shed a tenant that floods it. So this ends after a timing.Recovery, unless its pull has yet to get a turn.
-func (c *Core) farBehind(now time.Time) bool {
-	return c.isCold(now) && slices.ContainsFunc(c.behind, func(l lag) bool {
-		queued := func(p *Pull) bool { return !l.cut && p.answer == nil && p.asksFor(l.tenant, false) }
-		return !l.drained && (now.Sub(l.began) < timing.Recovery || c.pulls.count(queued) > 0)
-	})
-}
-
-// isCold reports that no traffic, barrier or fence waits for the host.
-func (c *Core) isCold(now time.Time) bool {
-	return now.After(c.leasedUntil) && c.memo.Session == 0 && !c.memo.Seated
-}
-
 // restartPull asks a replica for a new answer, from where the host stands now.
 func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
@@ -302,7 +286,7 @@ func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	if !slices.Contains(ps.open, p) {
 		return
 	}
-	wasFar := c.farBehind(now)
+	wasCatchingUp := c.catchesUp(now)
 	c.cancelPulls(func(open *Pull) bool { return open == p })
 	if err == nil {
 		err = c.pulled(now, p, answer)
@@ -313,9 +297,7 @@ func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	}
 	ps.failures, ps.path, ps.pathAt, c.replica = 0, p.path, now, p.From
 	c.noteLarge(p, answer)
-	if wasFar && !c.farBehind(now) {
-		c.holder.Hurry() // it may join now
-	}
+	c.followCatchUp(now, wasCatchingUp)
 	c.useGrants(now)
 	// A barrier may be waiting for what has just come.
 	c.sendSealed(&c.link, p.From, p.relay, c.acknowledgement(now, 0))

@@ -41,32 +41,36 @@ func TestChangesNeverWaitInOrBehindAPullOfSnapshots(t *testing.T) {
 	}
 }
 
-func TestADarkHostJoinsOnlyOnceItHasWhatItMissed(t *testing.T) {
+func TestADarkHostAsksForItsFirstLeaseOnlyOnceItHasWhatItMissed(t *testing.T) {
 	c, now := unanswered(), time.Unix(1, 0)
+	c.memo.Session = 3
 	c.leaveAt(now, 1, 5)
 	c.pullTenants(now)
 	late := now.Add(timing.Recovery)
-	if !c.farBehind(now) || !c.farBehind(late) {
-		t.Error("it would join while its pull waits for a turn")
+	if c.claim(now) != 0 || c.claim(late) != 0 {
+		t.Error("it would ask while its pull waits for a turn")
 	}
 	c.reach(now, 1, 6, true, &policy.Update{To: 9})
-	if !c.farBehind(now) || c.farBehind(late) {
+	if !c.catchesUp(now) || c.catchesUp(late) {
 		t.Error("a flooded host must wait, but not for ever")
 	}
-	c.reach(now, 1, 8, false, &policy.Update{To: 9})
-	if c.farBehind(now) {
-		t.Error("it would not join, though it lacks only what came during its pull")
+	c.reach(now, 1, 9, false, &policy.Update{To: 9})
+	if c.prune(9); c.claim(now) != 3 {
+		t.Error("it would not ask, though it lacks nothing")
+	}
+	if c.leaveAt(now, 1, 9); c.claim(now) != 3 {
+		t.Error("it would stop asking, though barriers may now wait for it")
 	}
 }
 
-func TestADarkHostPullsEachLargeTenantOnceBeforeAnyAgain(t *testing.T) {
+func TestADarkHostPullsAllItsTenantsChangesTogether(t *testing.T) {
 	c, now := unanswered(), time.Unix(1, 0)
 	for tenant := range id.Tenant(largePulls + 1) {
-		c.leaveAt(now, tenant+1, 5).drained = tenant < largePulls
+		c.leaveAt(now, tenant+1, 5)
 		c.pulls.large = append(c.pulls.large, tenant+1)
 	}
 	c.pullTenants(now)
-	if len(c.pulls.open) != 1 || !c.pulls.open[0].asksFor(largePulls+1, false) {
-		t.Errorf("it has begun %d pulls, and not just one for the tenant that it has yet to get", len(c.pulls.open))
+	if len(c.pulls.open) != 1 || len(c.pulls.open[0].Tenants) != largePulls+1 {
+		t.Errorf("it has begun %d pulls, and not one for all", len(c.pulls.open))
 	}
 }

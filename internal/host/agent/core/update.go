@@ -52,6 +52,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		if u.To > c.head {
 			c.replica = replica
 		}
+		defer c.followCatchUp(now, c.catchesUp(now))
 		if err := c.apply(now, u, shared, nil); err != nil {
 			c.Log.Error("cannot apply an update; loading the filter again", "err", err)
 		} else if u.VMsAt != 0 {
