@@ -58,7 +58,7 @@ func (r *Replica) grant(now time.Time, term uint64, messages []*message) *Read {
 		g.opening, read.Opens = book, true
 		return read
 	}
-	newest := func() *rollout.Ledger { return r.State().Ledger() }
+	newest := func() *rollout.Ledger { return r.latest().state.Ledger() }
 	g.held = slices.DeleteFunc(g.held, func(m *message) bool {
 		ledger, verdicts := book.Grant(m.came, newest, m.Ask.Requests)
 		if ledger != nil && ledger.Epoch() == m.Epoch {
@@ -100,10 +100,10 @@ func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
 	if term != read.book.Term() {
 		return nil
 	}
-	if read.book.CaughtUp(read.began); read.Opens {
+	e, payloads := r.newest.Load(), map[Peer][]byte{}
+	if read.book.CaughtUp(read.began, e.version); read.Opens {
 		r.cfg.WantRenew()
 	}
-	e, payloads := r.newest.Load(), map[Peer][]byte{}
 	for peer, replies := range read.batches {
 		m := message{Epoch: read.epoch}
 		for _, reply := range replies {

@@ -234,6 +234,15 @@ func (r *Replica) run(now time.Time, commands []*apply.Command, encoded [][]byte
 	return len(commands)
 }
 
+// latest is an edition no older than any that a step has seen, which newest may be for a moment.
+func (r *Replica) latest() *edition {
+	e := r.newest.Load()
+	for next := e.next.Load(); next != nil; next = e.next.Load() {
+		e = next
+	}
+	return e
+}
+
 // publish makes an edition the newest, and wakes those who cannot wait to find it.
 func (r *Replica) publish(e *edition) {
 	last := r.newest.Load()

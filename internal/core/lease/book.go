@@ -19,6 +19,9 @@ import (
 //   - This Leader waits only for sessions that the ledger shows as fenced, and reads the notes after it has seen that.
 //     A request is judged and noted under one lock, so it is either refused or waited for.
 //   - A barrier counts from when this Leader saw its version, and every later grant names that version or is noted as waived.
+//
+// A session that joined after the book opened can have had no grant but those in it. Until it has one, the Leader excuses it from
+// barriers, up to a version that it saw before it read the notes. The first grant names no older one, and a first lease needs its version.
 type Book struct {
 	term    uint64
 	elected time.Time
@@ -28,6 +31,8 @@ type Book struct {
 	notes []note // since the Leader last read them
 	// newest is when the latest request came, and read when the read began that has last completed.
 	newest, read time.Time
+	// opened is no older than any version that an earlier leader logged. It is id.Forever until the book opens.
+	opened id.Version
 	// The rest is as of the Leader's last review.
 	reviewed time.Time
 	// prompt is the Leader's, and massFault says that many hosts have lately been late.
@@ -70,11 +75,11 @@ type Renewal struct {
 // Term is the one that the book is for.
 func (b *Book) Term() uint64 { return b.term }
 
-// CaughtUp says that the ledger has all that was committed at a time in the book's term. The first call opens the book.
-func (b *Book) CaughtUp(to time.Time) {
+// CaughtUp says that the ledger, which is at a version, has all that was committed at a time in the book's term. The first call opens the book.
+func (b *Book) CaughtUp(to time.Time, version id.Version) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.read = later(b.read, to)
+	b.read, b.opened = later(b.read, to), min(b.opened, version)
 }
 
 // lag is about how far the ledger is behind the log.
@@ -143,11 +148,11 @@ func (b *Book) waives(came time.Time, p *page, r *Renewal) bool {
 	return r.Behind && (patient || p.owed == 0) || b.massFault && r.Unanswered == 0
 }
 
-// collect brings the tracker's views up to the notes. It must follow the tracker's sight of a fence, and come before the wait is judged.
+// collect brings the tracker's views up to the notes, and excuses the sessions that have none. It must follow the tracker's sight of a fence, and come before the wait is judged.
 func (l *Leader) collect() {
 	b := l.book
 	b.mu.Lock()
-	notes := b.notes
+	notes, opened := b.notes, b.opened
 	b.notes = nil
 	b.mu.Unlock()
 
@@ -160,6 +165,7 @@ func (l *Leader) collect() {
 			l.take(slot, n)
 		}
 	}
+	l.tracker.Excuse(opened)
 }
 
 func (l *Leader) take(slot int32, n *note) {

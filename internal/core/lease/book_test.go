@@ -44,7 +44,19 @@ func TestANewLeaderCountsABarrierFromItsElection(t *testing.T) {
 	v := w.rule(1, policy.RemoveRule)
 	w.run(timing.Off)
 	w.leader = NewLeader(w.now, 0, w.tracker)
-	w.leader.Book().CaughtUp(w.now)
+	w.leader.Book().CaughtUp(w.now, w.Version())
 	w.stillPending(1, v, timing.Lease)
 	w.enforcedAfter(1, v, 0, timing.Renew)
+}
+
+// The replica went on following the log for a moment after another leader had taken over, and had granted the session.
+func TestAnExcuseEndsWithItsTerm(t *testing.T) {
+	w, _ := silentHost(t)
+	w.run(2 * timing.Lease)
+	w.join(12, 12)
+	v := w.rule(1, policy.RemoveRule)
+	w.leader.Review(w.now, new(rollout.Command))
+	w.leader, w.planner = NewLeader(w.now, 0, w.tracker), rollout.Planner{}
+	w.leader.Book().CaughtUp(w.now, w.Version())
+	w.stillPending(1, v, timing.Lease)
 }

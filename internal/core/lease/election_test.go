@@ -21,7 +21,7 @@ func TestANewLeaderWaitsOutGrantsThatItNeverSaw(t *testing.T) {
 	// A follower has long known the session, and noted none of its grants.
 	w.tracker.Latest(w.Host(h).Slot()).Granted = w.now.Add(-2 * timing.Lease)
 	w.leader = NewLeader(w.now, 0, w.tracker)
-	w.leader.Book().CaughtUp(w.now)
+	w.leader.Book().CaughtUp(w.now, w.Version())
 	w.run(timing.Lease)
 	if len(w.Host(h).Sessions) == 0 {
 		t.Fatal("the session was lost while its last grant may have run")

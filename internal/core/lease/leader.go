@@ -64,9 +64,10 @@ func (t *witnessReport) lastFor(v *rollout.View) time.Time { return later(t.rece
 
 // NewLeader starts a term. It is called once the election is won.
 func NewLeader(now time.Time, term uint64, t *rollout.Tracker) *Leader {
+	t.ForgetExcuses()
 	return &Leader{
 		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
-		book: &Book{term: term, elected: now}, demanded: rollout.NewTimeline(now, t.Version()),
+		book: &Book{term: term, elected: now, opened: id.Forever}, demanded: rollout.NewTimeline(now, t.Version()),
 		witnesses: map[rollout.Seat]*witnessReport{}, lastWords: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
 		oldSecrets: disused{}, oldNATs: disused{}, fencing: proposed{}, losing: proposed{},
 	}

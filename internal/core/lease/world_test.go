@@ -53,7 +53,7 @@ func (w *world) addHosts(n id.Host) {
 func (w *world) lead() {
 	w.tracker = rollout.NewTracker(w.now, w.Freeze())
 	w.leader, w.planner = NewLeader(w.now, 0, w.tracker), rollout.Planner{}
-	w.leader.Book().CaughtUp(w.now)
+	w.leader.Book().CaughtUp(w.now, w.Version())
 }
 
 // renew has a host ask for its latest session now.
@@ -61,7 +61,7 @@ func (w *world) renew(r Renewal) wire.Verdict {
 	h := w.Host(r.Host)
 	r.Token, r.Session, r.Asked = h.Token, h.Latest, w.now.UnixNano()
 	_, verdicts := w.leader.Book().Grant(w.now, w.Ledger, []Renewal{r})
-	w.leader.Book().CaughtUp(w.now)
+	w.leader.Book().CaughtUp(w.now, w.Version())
 	return verdicts[0]
 }
 

@@ -85,13 +85,15 @@ type View struct {
 
 	// cleared is a version without which the session can have no lease any more.
 	cleared id.Version
+	// excused is the same, but holds only for the term in which it was set: see Excuse.
+	excused id.Version
 	loading []load
 	dark    darkness
 }
 
 // reached is the newest version whose barriers the session does not hold.
 // A session has no lease before it is up to date, so those before its join do not wait for it.
-func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleared) }
+func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleared, v.excused) }
 
 // NewTracker starts from a frozen ledger.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
