@@ -76,6 +76,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One way to upgrade](decisions/one-way-to-upgrade.md) (partly superseded)
 - [Storing what a write still asks](decisions/operations.md)
 - [Renewals have a path of their own](decisions/own-path.md)
+- [A session holds no barrier before its first grant](decisions/first-grant.md)
 - [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
 - [The packet path of the userspace filter](decisions/packet-path.md)
 - [Groups and VMs in pages](decisions/pages.md)
