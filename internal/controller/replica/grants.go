@@ -100,7 +100,7 @@ func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
 	if term != read.book.Term() {
 		return nil
 	}
-	e, payloads := r.newest.Load(), map[Peer][]byte{}
+	e, payloads := r.latest(), map[Peer][]byte{}
 	if read.book.CaughtUp(read.began, e.version); read.Opens {
 		r.cfg.WantRenew()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -60,6 +61,45 @@ func TestADarkHostAsksForItsFirstLeaseOnlyOnceItHasWhatItMissed(t *testing.T) {
 	}
 	if c.leaveAt(now, 1, 9); c.claim(now) != 3 {
 		t.Error("it would stop asking, though barriers may now wait for it")
+	}
+}
+
+type requests struct {
+	unheard
+	link wire.Channel
+	last wire.Ack
+}
+
+func (r *requests) Send(_ policy.Endpoint, b []byte) {
+	if body, ok := r.link.Open(b); ok && wire.KindOf(b) == wire.KindRequest {
+		r.last = wire.Ack{}
+		_ = r.last.Parse(body) // the test then finds no request
+	}
+}
+
+func TestADarkHostJoinsOnlyOnceItHasWhatItMissed(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	c.link = c.sealer.Channel(1, wire.Key{1})
+	sent := &requests{link: c.link}
+	c.Env, c.epoch, c.memo.Epoch, c.profile, c.witness = sent, 1, 1, new(wire.Profile), lease.NewWitness(0, now)
+	joins := func(at time.Time) bool {
+		c.checkedAt, c.expiryDue = at, at
+		c.ask(at)
+		return sent.last.Request.Join != nil
+	}
+	c.leaveAt(now, 1, 5)
+	c.pullTenants(now)
+	late := now.Add(timing.Recovery)
+	if joins(now) || joins(late) {
+		t.Error("it would join while its pull waits for a turn")
+	}
+	c.reach(now, 1, 6, true, &policy.Update{To: 9})
+	if joins(now) || !joins(late) {
+		t.Error("a flooded host must wait, but not for ever")
+	}
+	c.reach(now, 1, 9, false, &policy.Update{To: 9})
+	if c.prune(9); !joins(now) {
+		t.Error("it would not join, though it lacks nothing")
 	}
 }
 
