@@ -11,11 +11,3 @@ Still to run are the whole simulation, the controller's and Terraform's suites, 
 Not shown with real guests are a power cut, a restore, an upgrade, a schedule that Terraform applies, and many schedules at a fleet's size.
 Two choices deserve a second look. Usage bills each snapshot's whole size, shared or not, and one tenant's failing schedule fails the operator's `status`.
 After a conflict in a generated file, run `go generate` in `state/model`, `state/apply` and `api/encoded`, in that order.
-
-## first-grant.patch
-
-A session holds no barrier before its first grant, and a cold host catches up in one pull. Half a region's zone came back from a cut in 6.0 and 6.5 s, against 7.6 and 7.9.
-Its trace found that most barriers are held by healthy hosts, for 2 to 3 s after a returned host is given a witness's seat.
-
-Two of seven runs lost 1 and 4 leases more than the zone has, and more creates failed, so trace those first. The linter, the older mutants and the tests of clusters have not run.
-It replaces two tests of `farBehind` in `pullplan_test.go`, which nobody else has read. `Replica.latest` has no test. Racks do not yet share blocks.
