@@ -5,13 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/agent/core"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
@@ -38,7 +42,8 @@ type disk struct {
 	// The lock is held over each write, and is taken before the core's.
 	sync.Mutex
 	due     chan struct{}
-	known   known // as its file has it
+	known   known      // as its file has it
+	saved   core.Saved // likewise
 	failing bool
 }
 
@@ -48,6 +53,7 @@ func (d *daemon) load() core.Saved {
 	if err != nil {
 		d.Log.Warn("starting without the saved state", "err", err)
 	}
+	d.disk.saved = saved
 	var f knownFile
 	if err := settings.Read(d.ControllersFile, savedFormat, &f); err == nil {
 		d.disk.known, saved.Controllers = f.known, f.Present
@@ -80,7 +86,9 @@ func (d *daemon) Save(s core.Saved) {
 func (d *daemon) toSave() (core.Saved, known) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.core.Saved, d.known
+	saved := d.core.Saved
+	saved.Peers = nil // known has them
+	return saved, d.known
 }
 
 func (d *daemon) isNew(epoch id.Epoch) bool {
@@ -95,10 +103,38 @@ func (d *daemon) saveEpoch(epoch id.Epoch) error {
 		return nil
 	}
 	saved.Epochs = append(slices.Clone(saved.Epochs), epoch)
-	if err := save(d.Dir, saved); err != nil {
+	if err := d.saveIfNew(saved); err != nil {
 		return fmt.Errorf("saving the epoch: %w", err)
 	}
 	return nil
+}
+
+// saveIfNew needs the disk's lock.
+func (d *daemon) saveIfNew(saved core.Saved) error {
+	if reflect.DeepEqual(saved, d.disk.saved) {
+		return nil
+	}
+	d.disk.saved = core.Saved{} // a write that fails may still have replaced the file
+	if err := save(d.Dir, saved); err != nil {
+		return err
+	}
+	d.disk.saved = saved
+	return nil
+}
+
+// peersSpread is the time over which a fleet saves a new witness's address. All hosts learn of it at the same moment,
+// and their syncs would hold up the log and each other's updates wherever they share storage.
+const peersSpread = time.Minute
+
+// mayWait reports that only the peers have changed, and that the file still names a recent witness.
+func (d *daemon) mayWait() bool {
+	d.disk.Lock()
+	defer d.disk.Unlock()
+	saved, known := d.toSave()
+	recent := known.Peers[:min(len(known.Peers), rollout.PanelSize)]
+	known.Peers = d.disk.known.Peers
+	return known.equal(d.disk.known) && reflect.DeepEqual(saved, d.disk.saved) &&
+		slices.ContainsFunc(recent, func(peer netip.AddrPort) bool { return slices.Contains(d.disk.known.Peers, peer) })
 }
 
 // keepSaved writes whatever is due, until the agent stops and nothing is. What it could not write stays due.
@@ -107,6 +143,12 @@ func (d *daemon) keepSaved() {
 	for {
 		select {
 		case <-d.disk.due:
+			if d.mayWait() {
+				if again == nil {
+					again = time.After(rand.N(peersSpread))
+				}
+				continue
+			}
 		case <-again:
 		case <-d.transfers.ctx.Done():
 			if len(d.disk.due) > 0 || again != nil {
@@ -131,7 +173,7 @@ func (d *daemon) saveAll() (ok bool) {
 			d.disk.known = known
 		}
 	}
-	if err = errors.Join(err, save(d.Dir, saved)); err != nil && !d.disk.failing {
+	if err = errors.Join(err, d.saveIfNew(saved)); err != nil && !d.disk.failing {
 		d.Log.Warn("cannot save what the next agent starts from", "err", err)
 	}
 	d.disk.failing = err != nil
