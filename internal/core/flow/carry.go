@@ -18,8 +18,10 @@ type Carried struct {
 	// Floating is the address under which a flow with the outside was opened.
 	Floating policy.Addr
 	// Seen is when the flow last had a packet, on the clock of its Cargo.
-	Seen            time.Duration
-	Ack             uint32
+	Seen time.Duration
+	Ack  uint32
+	// Opened is when an outbound flow began, on the same clock.
+	Opened          policy.Moment
 	Caller, Service uint16
 	Proto           uint8
 	// Outbound says that the VM opened the flow, to the outside.
@@ -27,16 +29,38 @@ type Carried struct {
 	State    uint8
 }
 
-// Cargo is all of a VM's records that can move.
+// Cargo is all of a VM's records that can move, and its answers.
 type Cargo struct {
 	// Now is when they were read, on the clock of the host that had them.
 	Now     time.Duration
 	Records []Carried
+	Answers []Answer
+}
+
+// Local takes one of the cargo's moments to the clock of the host that has it now.
+func (c *Cargo) Local(m policy.Moment, now time.Duration) policy.Moment {
+	if m == 0 {
+		return 0
+	}
+	return m + policy.MomentOf(now) - policy.MomentOf(c.Now)
+}
+
+// LocalAnswers returns its answers on that clock.
+func (c *Cargo) LocalAnswers(now time.Duration) []Answer {
+	answers := slices.Clone(c.Answers)
+	for i := range answers {
+		answers[i].Until = c.Local(answers[i].Until, now)
+	}
+	return answers
+}
+
+func (c *Carried) lives(now time.Duration) bool {
+	return !record{seen: c.Seen, state: state(c.State)}.expired(now)
 }
 
 // Travels is false for a masqueraded flow, whose address is its host's, and for a record that has expired or that no host has written.
 func (c *Carried) Travels(now time.Duration) bool {
-	return !c.Masqueraded() && state(c.State) <= responderDone && !record{seen: c.Seen, state: state(c.State)}.expired(now)
+	return !c.Masqueraded() && state(c.State) <= responderDone && c.lives(now)
 }
 
 // Lands reports whether the VM's next host keeps the record. floating is the address that the VM has had there ever since its
@@ -47,7 +71,7 @@ func (c *Carried) Lands(now time.Duration, floating policy.Addr) bool {
 
 // Export leaves the Room as it is.
 func (r *Room) Export(now time.Duration) Cargo {
-	return Cargo{Now: now, Records: r.Records(now, (*Carried).Travels)}
+	return Cargo{Now: now, Records: r.Records(now, (*Carried).Travels), Answers: r.Answers.All()}
 }
 
 // Records lists those that keep accepts.
@@ -60,7 +84,7 @@ func (r *Room) Records(now time.Duration, keep func(*Carried, time.Duration) boo
 			rec, _ := q.peek(k)
 			c := Carried{
 				PeerVM: k.peerVM, PeerAddr: k.peerAddr, Caller: k.caller, Service: k.service, Proto: k.proto, Outbound: k.way == outbound,
-				Floating: rec.floating, Seen: rec.seen, Ack: rec.ack, State: uint8(rec.state),
+				Floating: rec.floating, Seen: rec.seen, Ack: rec.ack, Opened: rec.opened, State: uint8(rec.state),
 			}
 			if keep(&c, now) {
 				list = append(list, c)
@@ -70,17 +94,18 @@ func (r *Room) Records(now time.Duration, keep func(*Carried, time.Duration) boo
 	return list
 }
 
-// Import replaces the Room's records. Each keeps its age.
+// Import replaces the Room's records and answers. Each keeps its age.
 func (r *Room) Import(cargo Cargo, set *policy.Set, now time.Duration) {
 	var floating policy.Addr
 	if !r.detached {
 		floating = r.Floating(set)
 	}
-	r.records = records{}
+	r.records, r.Answers = records{}, Answers{}
+	r.Answers.Edit(cargo.LocalAnswers(now), nil)
 	for _, c := range slices.SortedFunc(slices.Values(cargo.Records), func(a, b Carried) int { return cmp.Compare(a.Seen, b.Seen) }) {
 		if c.Lands(cargo.Now, floating) && r.records.makeRoom(r.Size, set.Table(r.Tenant), now) {
 			k := key{peerVM: c.PeerVM, peerAddr: c.PeerAddr, caller: c.Caller, service: c.Service, proto: c.Proto, way: way(c.Outbound)}
-			r.records.put(k, record{ack: c.Ack, floating: c.Floating, state: state(c.State)}, now-(cargo.Now-c.Seen))
+			r.records.put(k, record{ack: c.Ack, opened: cargo.Local(c.Opened, now), floating: c.Floating, state: state(c.State)}, now-(cargo.Now-c.Seen))
 		}
 	}
 }

@@ -16,6 +16,7 @@ package flow
 import (
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -28,6 +29,8 @@ type Room struct {
 	VM     policy.End
 	// Size is the most records that it holds.
 	Size int
+	// Answers are those of its resolver.
+	Answers Answers
 
 	records           records
 	partsIn, partsOut reassembler
@@ -70,9 +73,10 @@ func (r *Room) Send(p *Passage) (reply bool, drop packet.Reason) {
 	return false, r.admit(p, outbound)
 }
 
-// MayCall gives the reason for which the VM could not open a flow to a peer outside. It needs no packet, and leaves no record.
-func (r *Room) MayCall(p *Passage, proto policy.Proto, port uint16) packet.Reason {
-	return packet.Denial(r.judge(p, key{peerAddr: p.Peer.Addr, service: port, proto: uint8(proto), way: outbound}))
+// MayQuery gives the reason for which the VM may not ask a resolver outside for a name. It needs no packet, and leaves no record.
+func (r *Room) MayQuery(p *Passage, proto policy.Proto, name domain.Name) packet.Reason {
+	k := key{peerAddr: p.Peer.Addr, service: policy.DNSPort, proto: uint8(proto), way: outbound}
+	return packet.Denial(r.judge(p, k, policy.Naming{Asked: &name}))
 }
 
 // Receive judges a whole datagram for the VM. reply is what Send said of it, and false if it comes from outside.
@@ -114,7 +118,7 @@ func (r *Room) answers(p *Passage, way way) (reply bool, drop packet.Reason) {
 	if !ok || !rec.carries(&p.Packet) && !isSYNACK(&p.Header) {
 		return false, 0
 	}
-	if reply, drop = r.allows(p, k); reply {
+	if reply, drop = r.allows(p, k, rec); reply {
 		r.records.put(k, rec.afterResponder(&p.Packet), p.Now)
 	}
 	return reply, drop
@@ -129,7 +133,8 @@ func (r *Room) admit(p *Passage, way way) packet.Reason {
 		return packet.NoFlow
 	}
 	k, answerable := keyOfCall(&p.Header, p.Peer, way)
-	if denied := packet.Denial(r.judge(p, k)); denied != 0 {
+	opened := r.opened(p, k)
+	if denied := packet.Denial(r.judge(p, k, r.naming(p, k, opened))); denied != 0 {
 		return denied
 	}
 	opens := p.Proto != packet.TCP || isSYN(&p.Header)
@@ -142,6 +147,7 @@ func (r *Room) admit(p *Passage, way way) packet.Reason {
 	case !ok && !r.records.makeRoom(r.Size, p.Policy.Table(r.Tenant), p.Now):
 		return packet.FlowLimit
 	}
+	rec.opened = opened
 	r.records.put(k, rec.afterInitiator(&p.Packet), p.Now)
 	return 0
 }
@@ -159,13 +165,14 @@ func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End
 		return false, 0
 	}
 	k, ok := keyOf(&quoted, peer, way)
+	var rec record
 	if ok {
-		_, ok = r.find(p, k, false)
+		rec, ok = r.find(p, k, false)
 	}
 	if !ok {
 		return false, 0
 	}
-	allowed, drop := r.allows(p, k)
+	allowed, drop := r.allows(p, k, rec)
 	if allowed && peer != p.Peer {
 		k.peerAddr = p.Peer.Addr
 		if p.Policy.Table(r.Tenant).Blocked(k.flowWith(r.VM)) {
@@ -176,8 +183,8 @@ func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End
 }
 
 // allows gives a reason to drop the packet only if its flow could not be judged, or if it cannot be an initiator's.
-func (r *Room) allows(p *Passage, k key) (bool, packet.Reason) {
-	v := r.judge(p, k)
+func (r *Room) allows(p *Passage, k key, rec record) (bool, packet.Reason) {
+	v := r.judge(p, k, r.naming(p, k, rec.opened))
 	if v == policy.TooCostly {
 		return false, packet.FlowLimit
 	}

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -14,6 +15,7 @@ type Replica struct {
 	now time.Duration
 	// spare is where Revise sorts the next Cargo.
 	shards, spare [1 << shardBits][]Carried
+	answers       Answers
 }
 
 // News takes one Replica to the state of another.
@@ -22,6 +24,9 @@ type News struct {
 	// Records are all that the Changed shards now have.
 	Changed []uint16
 	Records []Carried
+	// Answers are new or renewed, and Forgotten are gone.
+	Answers   []Answer
+	Forgotten []AnswerKey
 }
 
 func (c *Carried) shard() uint16 {
@@ -41,6 +46,15 @@ func (r *Replica) Revise(cargo Cargo) News {
 		}
 		r.shards[i], r.spare[i] = records, r.shards[i][:0]
 	}
+	left := r.answers.held
+	for _, a := range cargo.Answers {
+		if left[a.AnswerKey] != a {
+			news.Answers = append(news.Answers, a)
+		}
+		delete(left, a.AnswerKey)
+	}
+	news.Forgotten = slices.Collect(maps.Keys(left))
+	r.answers.Edit(cargo.Answers, news.Forgotten)
 	r.now = cargo.Now
 	return news
 }
@@ -53,8 +67,11 @@ func (r *Replica) Follow(news News) {
 	for _, c := range news.Records {
 		r.shards[c.shard()] = append(r.shards[c.shard()], c)
 	}
+	r.answers.Edit(news.Answers, news.Forgotten)
 	r.now = news.Now
 }
 
 // Cargo returns the replica's records.
-func (r *Replica) Cargo() Cargo { return Cargo{Now: r.now, Records: slices.Concat(r.shards[:]...)} }
+func (r *Replica) Cargo() Cargo {
+	return Cargo{Now: r.now, Records: slices.Concat(r.shards[:]...), Answers: r.answers.All()}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -27,19 +28,23 @@ type RefusalKey struct {
 	Reason  packet.Reason
 	// Inbound says that the packets were on their way to the VM. Otherwise it sent them.
 	Inbound bool
+	// Name is what a refused query asked for.
+	Name string
 }
 
 // A Lane is a part of a VM's log of refusals. A sender writes in one lane alone, so its flood leaves the others as they are.
 type Lane int
 
 // The VM's own packets have one lane. Outsiders share a few by their addresses, and so do the tenant's other VMs.
+// The last lane has the queries that the host would not pass on.
 const (
 	OutsideLanes, PeerLanes = 8, 16
 
 	OwnLane          Lane = 0
 	FirstOutsideLane Lane = 1
 	FirstPeerLane         = FirstOutsideLane + OutsideLanes
-	Lanes                 = FirstPeerLane + PeerLanes
+	QueryLane             = FirstPeerLane + PeerLanes
+	Lanes                 = QueryLane + 1
 
 	// LaneSize is how many kinds of refusal a lane holds. A new kind replaces the one that it has held longest.
 	LaneSize = 32
@@ -85,6 +90,15 @@ func (l *RefusalLog) Note(p *packet.Packet, reason packet.Reason, inbound bool, 
 	} else if sender == 0 {
 		in = FirstOutsideLane + Lane(p.Src%OutsideLanes)
 	}
+	l.note(in, k, sender, call.caller, now)
+}
+
+// NoteQuery logs a name that the VM may not ask a resolver for.
+func (l *RefusalLog) NoteQuery(resolver policy.Addr, proto policy.Proto, name domain.Name, reason packet.Reason, now time.Duration) {
+	l.note(QueryLane, RefusalKey{Peer: resolver, Service: policy.DNSPort, Proto: uint8(proto), Reason: reason, Name: Shown(name.Text)}, 0, 0, now)
+}
+
+func (l *RefusalLog) note(in Lane, k RefusalKey, sender id.VM, caller uint16, now time.Duration) {
 	if l.lanes == nil {
 		l.lanes = map[Lane]*lane{}
 	}
@@ -92,7 +106,7 @@ func (l *RefusalLog) Note(p *packet.Packet, reason packet.Reason, inbound bool, 
 		l.lanes[in] = new(lane)
 	}
 	e := l.lanes[in].entry(k, sender)
-	e.Caller, e.at = call.caller, now
+	e.Caller, e.at = caller, now
 	e.Packets++
 }
 

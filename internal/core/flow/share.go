@@ -15,8 +15,9 @@ const (
 )
 
 // judge gives policy.TooCostly if the VM has had its share. That drops the packet, and must decide nothing else.
-func (r *Room) judge(p *Passage, k key) policy.Verdict {
+func (r *Room) judge(p *Passage, k key, naming policy.Naming) policy.Verdict {
 	f := k.flowWith(r.VM)
+	f.Naming = naming
 	if k.way == inbound && p.Floating != 0 {
 		f.Masqueraded = p.Policy.Fleet.Masquerades(&f, k.caller)
 	}

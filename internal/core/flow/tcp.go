@@ -30,8 +30,9 @@ const (
 
 type record struct {
 	seen     time.Duration
-	ack      uint32      // what acknowledges the SYN-ACK
-	floating policy.Addr // under which a flow with the outside was opened
+	ack      uint32        // what acknowledges the SYN-ACK
+	floating policy.Addr   // under which a flow with the outside was opened
+	opened   policy.Moment // zero unless the VM opened the flow, to the outside
 	state    state
 }
 
@@ -57,7 +58,7 @@ func (r record) afterInitiator(p *packet.Packet) record {
 		r.state = opening
 	case isSYN(&p.Header) && r.state >= closing:
 		r.state = answered // either the ports are used again, or this is a late copy, which must cost no data
-	case r.state == answered && p.Flags&(handshakeFlags|packet.FIN) == packet.ACK && p.Ack == r.ack:
+	case r.state == answered && p.Flags&(handshakeFlags|packet.FIN) == packet.ACK && (p.Ack == r.ack || r.opened != 0): // The VM cannot forge its address.
 		r.state = established
 	case !isSYN(&p.Header):
 		r.noteEnd(p, initiatorDone)
@@ -67,7 +68,9 @@ func (r record) afterInitiator(p *packet.Packet) record {
 
 func (r record) afterResponder(p *packet.Packet) record {
 	if isSYNACK(&p.Header) && (r.state == opening || r.state == answered) {
-		r.state, r.ack = answered, p.Seq+1+uint32(len(p.Payload))
+		if r.state = answered; r.opened == 0 {
+			r.ack = p.Seq + 1 + uint32(len(p.Payload))
+		}
 	} else {
 		r.noteEnd(p, responderDone)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -18,10 +19,11 @@ type Facts struct {
 
 // The first byte of a key says what follows.
 const (
-	factVM    = iota // an address: the PutVM
-	factRule         // a group and a rule: its deadline, or nothing
-	factBlock        // a rule: nothing
-	factList         // a list: its Networks
+	factVM     = iota // an address: the PutVM
+	factRule          // a group and a rule: its deadline, or nothing
+	factBlock         // a rule: nothing
+	factList          // a list: its Networks
+	factDomain        // a domain: its digest
 )
 
 // FactKey is room for the key of a fact.
@@ -112,6 +114,10 @@ func (f *Facts) Apply(g cow.Generation, op *Op) (changed bool) {
 		return f.remove(g, key.rule(factBlock, 0, new(op.Rule.Block().Rule())))
 	case AddEntries, RemoveEntries:
 		return f.editList(g, key.group(factList, op.Group), op)
+	case AddDomain:
+		return f.put(g, key.group(factDomain, op.Group), append(room[:0], op.Digest[:]...))
+	case RemoveDomain:
+		return f.remove(g, key.group(factDomain, op.Group))
 	}
 	return false
 }
@@ -162,6 +168,8 @@ func (f Facts) Append(b []byte) []byte {
 			op.Kind, op.Rule = AddBlock, ruleIn(key)
 		case factList:
 			op.Kind, op.Entries = AddEntries, value
+		case factDomain:
+			op.Kind, op.Digest = AddDomain, domain.Digest(value)
 		}
 		op.Group = groupIn(key)
 		b = AppendOp(b, &op)

@@ -32,7 +32,7 @@ func (f Facts) OnlyNarrows(ops []Op) bool {
 	}
 	for i := range ops {
 		op := &ops[i]
-		if op.Kind == AddEntries && op.Entries.Within(unlisted[op.Group]) {
+		if op.Kind == AddDomain || op.Kind == AddEntries && op.Entries.Within(unlisted[op.Group]) {
 			continue
 		}
 		if op.Kind != Renamed && f.Effect(ops[i:i+1]).Grants && (op.Kind != AddRule || !slices.ContainsFunc(removed[op.Group], func(r *Rule) bool { return r.Covers(&op.Rule) })) {

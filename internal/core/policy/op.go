@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -30,14 +31,17 @@ const (
 	// AddEntries and RemoveEntries edit the address list that Group stands for.
 	AddEntries    OpKind = 13
 	RemoveEntries OpKind = 14
-	lastKind             = RemoveEntries
+	// AddDomain and RemoveDomain say that Group stands for the pattern with Digest, from its first rule to its last.
+	AddDomain    OpKind = 15
+	RemoveDomain OpKind = 16
+	lastKind            = RemoveDomain
 )
 
 // Op is one edit of a tenant's facts.
 type Op struct {
 	Kind  OpKind
 	VM    VM       // for PutVM; DeleteVM reads only VM.Addr
-	Group id.Group // for the ops of rules and of lists
+	Group id.Group // for the ops of rules, lists and domains
 	Rule  Rule     // for AddBlock and RemoveBlock, what Block.Rule gives
 	// Expires is the deadline that an AddRule gives its rule, even one that the group has already.
 	Expires Time
@@ -45,6 +49,8 @@ type Op struct {
 	Name NewName
 	// Entries are for AddEntries and RemoveEntries.
 	Entries Networks
+	// Digest is for AddDomain and RemoveDomain.
+	Digest domain.Digest
 }
 
 // A NewName lets a host that knows a name follow it with no question to a controller.
@@ -83,6 +89,7 @@ const (
 	renamedSize  = 17
 	nameSize     = 5
 	entriesSize  = 9
+	domainSize   = 5 + len(domain.Digest{})
 )
 
 // Where some fields begin, from the op's kind.
@@ -138,6 +145,8 @@ func AppendOp(b []byte, op *Op) []byte {
 		b = appendRule(b, &op.Rule)
 	case AddEntries, RemoveEntries:
 		b = append(le.AppendUint32(le.AppendUint32(b, uint32(op.Group)), uint32(op.Entries.Len())), op.Entries...)
+	case AddDomain, RemoveDomain:
+		b = append(le.AppendUint32(b, uint32(op.Group)), op.Digest[:]...)
 	default:
 		b = appendRule(le.AppendUint32(b, uint32(op.Group)), &op.Rule)
 		if op.Kind == AddRule && op.Expires != 0 {
@@ -193,6 +202,8 @@ func opSize(b []byte) int {
 		n = clearSize
 	case Renamed:
 		n = renamedSize
+	case AddDomain, RemoveDomain:
+		n = domainSize
 	case opName:
 		if n = nameSize; len(b) >= n {
 			n += int(le.Uint16(b[n-2:]))
@@ -273,7 +284,7 @@ func (d *Decoder) Next() bool {
 }
 
 func (op *Op) decode(b []byte) {
-	op.Expires, op.Entries = 0, nil
+	op.Expires, op.Entries, op.Digest = 0, nil, domain.Digest{}
 	switch op.Kind {
 	case PutVM:
 		op.VM = VM{Addr: Addr(le.Uint32(b)), ID: id.VM(le.Uint64(b[4:])), Host: id.Host(le.Uint32(b[12:])), Groups: op.VM.Groups[:0]}
@@ -291,6 +302,8 @@ func (op *Op) decode(b []byte) {
 		op.Group, op.Rule = 0, decodeRule(b)
 	case AddEntries, RemoveEntries:
 		op.Group, op.Rule, op.Entries = id.Group(le.Uint32(b)), Rule{}, Networks(b[entriesSize-1:len(b):len(b)])
+	case AddDomain, RemoveDomain:
+		op.Group, op.Rule, op.Digest = id.Group(le.Uint32(b)), Rule{}, domain.Digest(b[4:])
 	default:
 		op.Group, op.Rule = id.Group(le.Uint32(b)), decodeRule(b[ruleDirectionAt-1:])
 		if deadline := b[ruleSize-1:]; len(deadline) > 0 {

@@ -47,7 +47,7 @@ type Rule struct {
 	// Lo <= Hi bound the responder's port, or ICMPPort. They are 0 and 65535 for other protocols.
 	Lo uint16 `cbor:"3,keyasint,omitempty"`
 	Hi uint16 `cbor:"4,keyasint"`
-	// The other end is a member of Peer, which may be an address list, or, if that is zero, an address in CIDR.
+	// The other end is a member of Peer, which may be an address list or a domain, or, if that is zero, an address in CIDR.
 	Peer id.Group `cbor:"5,keyasint,omitempty"`
 	CIDR Prefix   `cbor:"6,keyasint,omitzero"`
 }

@@ -15,6 +15,7 @@ type Table struct {
 	floor       id.Version
 	blocks      *blockList // nil for most tenants
 	entries     *entries   // likewise
+	domains     *domains   // likewise
 	deadlines   Deadlines
 	vms         flat.Map[Addr, packedVM]
 	groups      flat.Map[id.Group, group]
@@ -36,7 +37,7 @@ func (t *Table) Floor() id.Version { return t.floor }
 
 // Empty reports whether no fact lives at any version of the window.
 func (t *Table) Empty() bool {
-	if t.Len() > 0 || t.hasEntries() {
+	if t.Len() > 0 || t.hasEntries() || t.HasDomains() {
 		return false
 	}
 	for range t.Blocks {
@@ -66,6 +67,8 @@ func (t *Table) Apply(v id.Version, op *Op) {
 		t.addEntries(v, op.Group, op.Entries)
 	case RemoveEntries:
 		t.removeEntries(v, op.Group, op.Entries)
+	case AddDomain, RemoveDomain:
+		t.setDomain(v, op)
 	}
 	t.deadlines.Follow(op)
 }
@@ -77,4 +80,5 @@ func (t *Table) Advance(floor id.Version) {
 	t.advanceRules()
 	t.advanceBlocks()
 	t.advanceEntries()
+	t.advanceDomains()
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -19,6 +20,7 @@ type Flow struct {
 	Port     uint16 // the responder's port, or ICMPPort, or zero
 	// Masqueraded says that a VM of this cloud calls To's floating address, and that From is only its host's NAT address.
 	Masqueraded bool
+	Naming
 }
 
 // Verdict is a window's answer for a flow. The zero value denies.
@@ -98,6 +100,7 @@ func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 	}
 	if toVM == 0 {
 		to, ingress, listed = binding{}, 0, t.entriesOf(room[:0], f.To.Addr)
+		s.naming, s.byName = f.Naming, t.domains != nil && (f.Answers != nil || f.Asked != nil)
 	}
 	for reached := id.Forever; reached > s.floor; reached = max(egress, ingress) {
 		s.rewind(&from, reached)
@@ -128,6 +131,8 @@ type sweep struct {
 	proto         Proto
 	port          uint16
 	masqueraded   bool
+	naming        Naming
+	byName        bool // a domain may match
 	effort, limit int
 	// formsSince is when the forms began with which each side was last extended.
 	formsSince [Egress + 1]id.Version
@@ -164,7 +169,13 @@ func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peer
 				from = max(from, peer.joined(slices.Index(peerGroups, r.Peer)))
 			}
 			reached = min(reached, max(from, joined))
+		} else if s.byName && s.named(&r, peerAddr) {
+			reached = min(reached, max(from, joined))
 		}
+	}
+	lastPort := s.port
+	if s.naming.Asked != nil {
+		lastPort = math.MaxUint16
 	}
 	for i, name := range s.unpack(0, &own.vm, &ownBuf).Groups {
 		if s.spent() || reached <= s.floor {
@@ -174,7 +185,7 @@ func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peer
 		s.effort++
 		joined = max(own.joined(i), s.floor)
 		if read := 0; newForms {
-			for ; read < len(g.rules) && g.rules[read].lo <= s.port && reached > joined; read++ {
+			for ; read < len(g.rules) && g.rules[read].lo <= lastPort && reached > joined; read++ {
 				try(&g.rules[read], 0)
 			}
 			for c := range s.living(&g) {

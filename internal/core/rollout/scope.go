@@ -99,6 +99,9 @@ func (l *Ledger) concern(w *window, op *policy.Op, was *policy.VM) {
 		l.scoper.all = true // A block is of every VM, and any VM may use a name.
 		return
 	}
+	if op.EditsDomain() { // It comes and goes with rules, and means nothing without them.
+		return
+	}
 	if op.EditsList() {
 		l.concernUsers(w, op.Group)
 		return

@@ -3,6 +3,7 @@ package filter
 import (
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
@@ -17,6 +18,8 @@ type Flows interface {
 	// Records visits those of a VM's records that are in use.
 	Records(vm id.VM, visit func(Record)) error
 	Refusals(id.VM, flow.Lane) (flow.Refused, error)
+	// Answers lists what the VM's resolver has told it, and the patterns that its rules have.
+	Answers(id.VM) ([]flow.Answer, map[domain.Digest]bool, error)
 	// TakeNotes gives out each note of a masqueraded flow once, also of a VM that has been unplugged. A new agent may get some again.
 	// After an error, any since the last call may be lost. One goroutine calls it at a time.
 	TakeNotes(take func(nat.Notes)) error

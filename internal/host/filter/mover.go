@@ -12,9 +12,9 @@ type Mover interface {
 	// StandBy says whether the guest of a VM with two hosts is not running here. That holds until the VM's port is closed, and may be
 	// said before it has one. A host that stands by makes no record and no reset, and relays packets from the outside to the other.
 	StandBy(vm id.VM, standsBy bool) error
-	// ExportFlows reads a VM's records. They are whole only while the host stands by.
+	// ExportFlows reads a VM's records and answers. They are whole only while the host stands by.
 	ExportFlows(id.VM) (flow.Cargo, error)
-	// ImportFlows replaces the records of a VM for which the host stands by.
+	// ImportFlows replaces those of a VM for which the host stands by.
 	ImportFlows(id.VM, flow.Cargo) error
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -40,7 +41,7 @@ const (
 	deniedByFallback
 )
 
-// forward passes a query to the first of the operator's resolvers that the VM may call, and that answers. It keeps no cache, which tenants could learn from.
+// forward passes a query to the first of the operator's resolvers that the VM may ask for its name, and that answers. It keeps no cache, which tenants could learn from.
 func (s *Server) forward(ctx context.Context, q query) ([]byte, denial) {
 	if len(s.Upstream) == 0 {
 		return q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "the operator has given this host no resolver for other names"), undenied
@@ -50,10 +51,11 @@ func (s *Server) forward(ctx context.Context, q query) ([]byte, denial) {
 	}
 	defer s.waits.Give(q.asker)
 	var failure, refusal []byte
+	name := domain.NameOf(q.Name)
 	allowed := func(resolver netip.Addr) bool {
-		reason := s.Network.MayQuery(q.asker.VM, policy.AddrFrom(resolver), q.proto)
+		reason := s.Network.MayQuery(q.asker.VM, policy.AddrFrom(resolver), q.proto, name)
 		if reason != 0 {
-			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "this VM may not call the resolver "+resolver.String()+": "+reason.Causes())
+			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "this VM may not ask the resolver "+resolver.String()+" for this name: "+reason.Causes())
 		}
 		return reason == 0
 	}
@@ -66,7 +68,9 @@ func (s *Server) forward(ctx context.Context, q query) ([]byte, denial) {
 		case err != nil:
 			failure = q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "the resolver "+resolver.Addr().String()+" does not answer")
 		case !allowed(resolver.Addr()): // A revocation also stops the answer that is on its way.
-		case header.Rcode == dns.RcodeSuccess || header.Rcode == badCookie:
+		case header.Rcode == dns.RcodeSuccess:
+			return s.tell(q, name, answer), undenied
+		case header.Rcode == badCookie:
 			return q.relay(answer), undenied
 		case header.Rcode != dns.RcodeNameError:
 			failure = q.relay(answer)

@@ -1,5 +1,5 @@
 // Package resolver answers the DNS queries of a host's VMs: their own tenant's names by package names,
-// and all others by the operator's resolvers, for a VM that could call those itself.
+// and all others by the operator's resolvers, for a VM that could call those itself or has a rule for the name.
 package resolver
 
 import (

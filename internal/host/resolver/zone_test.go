@@ -15,6 +15,8 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -33,7 +35,9 @@ func (numbered) VMAt(_ id.Tenant, a policy.Addr) (policy.VM, bool) {
 	return policy.VM{ID: id.VM(a), Addr: a}, true
 }
 
-func (numbered) MayQuery(v id.VM, _ policy.Addr, _ policy.Proto) packet.Reason {
+func (numbered) Learn(id.VM, flow.Resolution) error { return nil }
+
+func (numbered) MayQuery(v id.VM, _ policy.Addr, _ policy.Proto, _ domain.Name) packet.Reason {
 	if v == walled {
 		return packet.NoEgressRule
 	}

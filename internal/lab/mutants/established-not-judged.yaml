@@ -4,7 +4,7 @@ cluster: One firewall
 edits:
   - file: internal/core/flow/share.go
     old: |
-      func (r *Room) judge(p *Passage, k key) policy.Verdict {
+      func (r *Room) judge(p *Passage, k key, naming policy.Naming) policy.Verdict {
     new: |
-      func (r *Room) judge(p *Passage, k key) policy.Verdict {
+      func (r *Room) judge(p *Passage, k key, naming policy.Naming) policy.Verdict {
       if _, ok := r.records.others.peek(k); ok { return policy.Allow }

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/flow/tcp.go
     old: |
-      && p.Ack == r.ack
+      && (p.Ack == r.ack || r.opened != 0)
     new: |
 

@@ -7,6 +7,6 @@ tests:
 edits:
   - file: internal/core/flow/flow.go
     old: |
-      reply, drop = r.allows(p, k); reply
+      reply, drop = r.allows(p, k, rec); reply
     new: |
       reply = true; reply

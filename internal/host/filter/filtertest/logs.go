@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
@@ -134,10 +135,12 @@ func refusalsAreLogged(w *world) {
 		w.refused(a, outsider(w.h1, controller), https)
 		w.refused(w.boot(blue, w.host(b)), b, ssh) // Another tenant's attempt is no business of this one's.
 		a.port.Send(ipv6ToLinkLocal(a.ID, b.ID, nil))
-		w.host(a).MayQuery(a.ID, controller, policy.UDP)
+		w.host(a).MayQuery(a.ID, controller, policy.UDP, domain.NameOf("pypi.org"))
+		query := refusalOf(controller, dns, packet.Reserved, false)
+		query.Name = "pypi.org"
 		w.openAll(a, b)
 		for g, want := range map[*guest]map[flow.RefusalKey]uint64{
-			a: {refusalOf(controller, https, packet.Reserved, false): 1, refusalOf(controller, dns, packet.Reserved, false): 1},
+			a: {refusalOf(controller, https, packet.Reserved, false): 1, query: 1},
 			b: {refusalOf(a.Addr, ssh, packet.NoIngressRule, true): 2, refusalOf(stranger, ping, packet.NoIngressRule, true): 1},
 		} {
 			if got, lost := w.refusals(g); !maps.Equal(got, want) || lost != nil {

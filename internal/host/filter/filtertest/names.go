@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -43,7 +45,7 @@ func aQueryIsJudgedAsTheVMsOwnPacket(w *world) {
 	judged := func(resolver policy.Addr, proto policy.Proto, want packet.Reason) {
 		w.t.Helper()
 		before := w.drops(a).From[want]
-		if got := w.h1.MayQuery(a.ID, resolver, proto); got != want || want != 0 && w.drops(a).From[want] != before+1 {
+		if got := w.h1.MayQuery(a.ID, resolver, proto, domain.NameOf("pypi.org")); got != want || want != 0 && w.drops(a).From[want] != before+1 {
 			w.t.Errorf("a query to %s by protocol %d gets %q, want %q; the drops are %v", resolver, proto, got, want, w.drops(a))
 		}
 	}
@@ -72,6 +74,8 @@ func aQueryIsJudgedAsTheVMsOwnPacket(w *world) {
 func (s *stream) lookUp() (did, result string) {
 	g, h, group := pick(s.rng, s.guests...), pick(s.rng, s.hosts()...), pick(s.rng, clients, servers)
 	v, serves := h.VMAt(red, g.Addr)
-	reason := h.MayQuery(g.ID, pick(s.rng, stranger, site, controller), policy.UDP)
-	return fmt.Sprint(h.id, " looks up ", g.ID), fmt.Sprint(v.ID, slices.Sorted(slices.Values(v.Groups)), serves, h.members(red, group), reason, s.outcome())
+	name := domain.NameOf(pick(s.rng, someNames...))
+	reason := h.MayQuery(g.ID, pick(s.rng, stranger, site, controller), policy.UDP, name)
+	s.must(s.host(g).Learn(g.ID, flow.Resolution{Name: name, Addrs: []policy.Addr{pick(s.rng, stranger, stranger, site)}, TTL: pick(s.rng, 0, 24*time.Hour)}))
+	return fmt.Sprint(h.id, " looks up ", g.ID, " and ", name.Text), fmt.Sprint(v.ID, slices.Sorted(slices.Values(v.Groups)), serves, h.members(red, group), reason, s.outcome())
 }

@@ -99,17 +99,17 @@ func (s *stream) step() (did, result string) {
 	switch n := s.rng.IntN(100); {
 	case n < 2:
 		return s.fragments()
-	case n < 3:
+	case n < 5:
 		return s.lookUp()
-	case n < 12:
-		did = s.update()
-	case n < 13:
-		did = s.upset()
 	case n < 14:
+		did = s.update()
+	case n < 15:
+		did = s.upset()
+	case n < 16:
 		did = s.retime()
-	case n < 27 || len(s.flows) == 0:
+	case n < 29 || len(s.flows) == 0:
 		did = s.begin()
-	case n < 32 && s.answer != nil:
+	case n < 34 && s.answer != nil:
 		did, s.sending = fmt.Sprint(s.answer.from.ID, " answers a public call"), s.answer.call()
 		s.toNAT = !FloatingPool.Contains(s.answer.header.Dst)
 		s.answer.from.port.Send(s.answer.header.Append(nil, nil))
@@ -206,6 +206,9 @@ func (s *stream) update() string {
 	}
 	if s.rng.IntN(4) == 0 {
 		s.relist()
+	}
+	if s.rng.IntN(3) == 0 {
+		s.rename()
 	}
 	hosts := pick(s.rng, s.hosts(), s.hosts(), s.hosts()[:1], s.hosts()[1:])
 	s.raiseFloor(s.head()-id.Version(pick(s.rng, 0, 0, 1, 3)), hosts...)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
@@ -37,14 +38,15 @@ var (
 // world plays the control plane: it numbers changes, and hands each host as
 // much of them as a case wants it to have.
 type world struct {
-	t      *testing.T
-	net    Network
-	h1, h2 *host
-	more   []*host  // that a case has added
-	log    []change // log[v-1] is version v
-	vms    uint32
-	ports  uint16
-	lists  map[id.Group]policy.Networks // red's, at the head
+	t       *testing.T
+	net     Network
+	h1, h2  *host
+	more    []*host  // that a case has added
+	log     []change // log[v-1] is version v
+	vms     uint32
+	ports   uint16
+	lists   map[id.Group]policy.Networks // red's, at the head
+	domains map[domain.Pattern]id.Group  // likewise
 
 	mu        sync.Mutex
 	tags      uint64
@@ -76,7 +78,7 @@ type guest struct {
 
 // newWorld starts two hosts with empty tenants and a long lease.
 func newWorld(t *testing.T, newNetwork NewNetwork) *world {
-	w := &world{t: t, ports: 40000, lists: map[id.Group]policy.Networks{}, news: make(chan struct{}), arrived: map[uint64]arrival{}, forbidden: map[uint64]string{}}
+	w := &world{t: t, ports: 40000, lists: map[id.Group]policy.Networks{}, domains: map[domain.Pattern]id.Group{}, news: make(chan struct{}), arrived: map[uint64]arrival{}, forbidden: map[uint64]string{}}
 	w.net = newNetwork(t, w.receiver(0))
 	w.h1, w.h2 = &host{id: 0xf0000001}, &host{id: 2}
 	for _, h := range w.hosts() {

@@ -150,6 +150,9 @@ func (f *Filter) describe(r openRoom, c flow.Carried, place int) filter.Record {
 
 // Refusals implements filter.Flows.
 func (f *Filter) Refusals(vm id.VM, in flow.Lane) (out flow.Refused, err error) {
+	if in == flow.QueryLane {
+		return f.refusedQueries(vm), nil
+	}
 	err = f.readRoom(vm, func(r openRoom) error {
 		lane, err := readPage[layout.RefusalLane](r.array, layout.FirstLanePage+int(in))
 		age := func(at uint64) time.Duration { return max(0, r.now-time.Duration(at)) }

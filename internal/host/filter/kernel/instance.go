@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,12 +38,14 @@ var (
 
 func mapSpecs() *ebpf.CollectionSpec {
 	specs := map[string]*ebpf.MapSpec{
-		"state":     bpf.ArraySpec[layout.Shared]("", unix.BPF_F_MMAPABLE),
-		"memo":      bpf.ArraySpec[memo]("", 0),
-		"stores":    {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxStores, InnerMap: storeSpec},
-		"store_ids": bpf.ArraySpec[[layout.MaxStores]uint32]("", unix.BPF_F_MMAPABLE),
-		"rooms":     {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxRooms, InnerMap: roomSpec},
-		"ports":     {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 3 * layout.MaxRooms, Flags: unix.BPF_F_NO_PREALLOC},
+		"state":      bpf.ArraySpec[layout.Shared]("", unix.BPF_F_MMAPABLE),
+		"memo":       bpf.ArraySpec[memo]("", 0),
+		"stores":     {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxStores, InnerMap: storeSpec},
+		"store_ids":  bpf.ArraySpec[[layout.MaxStores]uint32]("", unix.BPF_F_MMAPABLE),
+		"rooms":      {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxRooms, InnerMap: roomSpec},
+		"answers":    {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxRooms, InnerMap: answersSpec},
+		"answer_ids": bpf.ArraySpec[[layout.MaxRooms]uint32]("", unix.BPF_F_MMAPABLE),
+		"ports":      {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 3 * layout.MaxRooms, Flags: unix.BPF_F_NO_PREALLOC},
 	}
 	for name, spec := range specs {
 		spec.Name, spec.Pinning = name, ebpf.PinByName
@@ -89,7 +92,7 @@ func openInstance(dir string, cfg Config) (*instance, error) {
 }
 
 func (in *instance) open(cfg Config) error {
-	fresh := !in.pinned()
+	fresh := !in.pinned() && !slices.Equal(in.unpinned(), addedMaps)
 	if fresh {
 		if err := unpin(in.dir); err != nil {
 			return err
@@ -98,7 +101,7 @@ func (in *instance) open(cfg Config) error {
 	if err := mapSpecs().LoadAndAssign(&in.Maps, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: in.dir}}); err != nil {
 		return err
 	}
-	for _, m := range []*ebpf.Map{in.State, in.Memo, in.Stores, in.StoreIDs, in.Rooms, in.Ports, in.Scratch, in.GateScratch} {
+	for _, m := range []*ebpf.Map{in.State, in.Memo, in.Stores, in.StoreIDs, in.Rooms, in.Ports, in.Answers, in.AnswerIDs, in.Scratch, in.GateScratch} {
 		in.Defer(func() { m.Close() })
 	}
 	state, err := bpf.Share[layout.Shared](in.State)
@@ -149,7 +152,27 @@ func (in *instance) open(cfg Config) error {
 	if err := in.rooms.open(slots); err != nil {
 		return err
 	}
+	if err := in.openBooks(); err != nil {
+		return err
+	}
 	return in.endFlowsInDoubt()
+}
+
+func (in *instance) openBooks() error {
+	ids, err := bpf.Share[uint32](in.AnswerIDs)
+	if err != nil {
+		return err
+	}
+	in.Defer(func() { bpf.Unshare(ids) })
+	books := &in.rooms.books
+	var slots []uint32
+	if books.outerMap, slots, err = in.openOuterMap(in.Answers, answersSpec, ids); err != nil {
+		return err
+	}
+	books.ports = in.Ports
+	books.open(in.rooms.byVM, slots)
+	in.Defer(books.close)
+	return nil
 }
 
 func (in *instance) openOuterMap(outer *ebpf.Map, spec *ebpf.MapSpec, ids []uint32) (*outermap.Map, []uint32, error) {
@@ -170,14 +193,20 @@ func (in *instance) now() time.Duration {
 func (in *instance) hasLease() bool { return uint64(in.now()) < atomic.LoadUint64(&in.state.Lease) }
 
 // pinned reports whether the next agent would find all of the maps.
-func (in *instance) pinned() bool {
+func (in *instance) pinned() bool { return len(in.unpinned()) == 0 }
+
+// addedMaps are those that the filter of release 0.5 lacks. Its others are as today's, so an upgrade keeps its records.
+var addedMaps = []string{"answer_ids", "answers"}
+
+func (in *instance) unpinned() (names []string) {
 	has := func(name string) bool { return unix.Access(filepath.Join(in.dir, name), unix.F_OK) == nil }
 	for name, spec := range mapSpecs().Maps {
 		if spec.Pinning == ebpf.PinByName && !has(name) {
-			return false
+			names = append(names, name)
 		}
 	}
-	return true
+	slices.Sort(names)
+	return names
 }
 
 // unpin leaves dir an empty BPF file system.

@@ -44,6 +44,9 @@ func (f *Filter) ExportFlows(vm id.VM) (cargo flow.Cargo, err error) {
 			}
 		})
 	})
+	if err == nil {
+		cargo.Answers, _, err = f.Answers(vm)
+	}
 	return cargo, err
 }
 
@@ -66,7 +69,7 @@ func (f *Filter) ImportFlows(vm id.VM, cargo flow.Cargo) error {
 		buckets := unsafe.Slice(bpf.As[layout.Bucket](&pages[0]), len(pages)*layout.BucketsPerPage)
 		program.Import(r.RoomHeader, buckets, cargo, (*f.seconded.Load())[vm], r.now)
 		_, err = r.array.BatchUpdate(numbers, pages, nil)
-		return err
+		return errors.Join(err, in.importAnswers(vm, cargo.LocalAnswers(r.now)))
 	})
 }
 

@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
-	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
 var _ filter.Names = (*Filter)(nil)
@@ -105,11 +105,17 @@ func (f *Filter) Members(t id.Tenant) (members map[id.Group][]policy.Addr) {
 }
 
 // MayQuery implements filter.Names.
-func (f *Filter) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto) packet.Reason {
+func (f *Filter) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto, name domain.Name) packet.Reason {
 	reason := packet.NotRunning
 	f.view(func(in *instance) {
 		if referee, err := in.referee(); err == nil {
-			reason = referee.Judge(program.Query{VM: v, Resolver: resolver, Proto: uint32(proto)})
+			reason = referee.Judge(v, resolver, proto, name)
+		}
+		if reason != 0 {
+			_ = in.rooms.books.with(v, func(b *book) error { // A VM with no room has no log.
+				b.refusals.NoteQuery(resolver, proto, name, reason, in.now())
+				return nil
+			})
 		}
 	})
 	return reason

@@ -24,6 +24,7 @@ type rooms struct {
 	ended    []*endedRoom
 	byVM     map[id.VM]room
 	notes    noteReader
+	books    books
 }
 
 type room struct {
@@ -93,6 +94,7 @@ func (rs *rooms) provide(port layout.Identity) error {
 	}
 	rs.byVM[r.VM] = r
 	rs.slotReused(r.slot)
+	rs.books.add(port)
 	// The VM's key comes last, since the next agent goes by it.
 	if err = errors.Join(rs.deal(), rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
 		err = errors.Join(err, rs.release(r.VM))
@@ -106,6 +108,7 @@ func (rs *rooms) release(vm id.VM) error {
 	if !ok {
 		return nil
 	}
+	rs.books.release(vm)
 	for _, k := range r.keys() {
 		_ = rs.ports.Delete(k) // fails only if it is not there
 	}

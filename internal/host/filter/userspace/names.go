@@ -1,10 +1,12 @@
 package userspace
 
 import (
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
@@ -38,7 +40,7 @@ func (c *Core) Members(t id.Tenant) map[id.Group][]policy.Addr {
 }
 
 // MayQuery implements filter.Names.
-func (c *Core) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto) packet.Reason {
+func (c *Core) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto, name domain.Name) packet.Reason {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p, now := c.ports[v], c.cfg.Now()
@@ -50,12 +52,32 @@ func (c *Core) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto) packe
 		reason = c.checkPlaced(p)
 	}
 	if reason == 0 {
-		reason = p.room.MayCall(&flow.Passage{Peer: policy.End{Addr: resolver}, Policy: &c.set, Now: now.Sub(c.birth)}, proto, policy.DNSPort)
+		reason = p.room.MayQuery(&flow.Passage{Peer: policy.End{Addr: resolver}, Policy: &c.set, Now: now.Sub(c.birth)}, proto, name)
 	}
 	if reason != 0 && !c.standby[v] {
 		p.count(false, reason)
-		query := packet.Packet{Header: packet.Header{Dst: resolver, Proto: uint8(proto), DstPort: policy.DNSPort}}
-		p.refusals.Note(&query, reason, false, 0, c.age())
+		p.refusals.NoteQuery(resolver, proto, name, reason, c.age())
 	}
 	return reason
+}
+
+// Learn implements filter.Names.
+func (c *Core) Learn(v id.VM, r flow.Resolution) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ports[v] == nil {
+		return vm.ErrNotRunning
+	}
+	return c.ports[v].room.Learn(r, &c.set, c.age())
+}
+
+// Answers implements filter.Flows.
+func (c *Core) Answers(v id.VM) ([]flow.Answer, map[domain.Digest]bool, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.ports[v]
+	if p == nil {
+		return nil, nil, nil
+	}
+	return p.room.Answers.All(), c.set.Table(p.room.Tenant).DomainsOf(p.room.VM.Addr), nil
 }

@@ -233,10 +233,18 @@ func Lookup[T any](b *Builder, m *ebpf.Map, missing func(), keys ...any) *T {
 	return pointed[T](b)
 }
 
+// LongKey is a key of over eight bytes, which a variable has.
+type LongKey struct{ In any }
+
 // lookup searches the map in R1. On a little-endian machine, one word serves for keys of four bytes and of eight.
 func (b *Builder) lookup(key any, missing func()) {
-	b.eval(key, asm.R2, asm.R3, asm.R4, asm.R5)
-	b.emit(asm.StoreMem(asm.RFP, mapKey, asm.R2, asm.DWord), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, mapKey), asm.FnMapLookupElem.Call())
+	if long, is := key.(LongKey); is {
+		b.eval(Address(long.In), asm.R2)
+	} else {
+		b.eval(key, asm.R2, asm.R3, asm.R4, asm.R5)
+		b.emit(asm.StoreMem(asm.RFP, mapKey, asm.R2, asm.DWord), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, mapKey))
+	}
+	b.emit(asm.FnMapLookupElem.Call())
 	var found label
 	b.jump(&found, asm.JNE.Imm(asm.R0, 0, ""))
 	missing()

@@ -56,6 +56,7 @@ const (
 	DeadlinesKey  // by group: Bytes, as policy.Deadlines.Encode writes them
 	EntriesKey    // by EntryShelf: a tree of the lists' entries, each of which has its list as its one group
 	EntryKindsKey // a fact: the EntryKind of every shelf that has had an entry
+	DomainKey     // by domain: a Domain
 )
 
 // The kinds of record in the fleet's store. All but the trees are facts.

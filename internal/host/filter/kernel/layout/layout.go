@@ -42,6 +42,8 @@ type Maps struct {
 	StoreIDs    *ebpf.Map `ebpf:"store_ids"`
 	Rooms       *ebpf.Map `ebpf:"rooms"`
 	Ports       *ebpf.Map `ebpf:"ports"`
+	Answers     *ebpf.Map `ebpf:"answers"`
+	AnswerIDs   *ebpf.Map `ebpf:"answer_ids"`
 	Scratch     *ebpf.Map `ebpf:"scratch"`
 	GateScratch *ebpf.Map `ebpf:"gate_scratch"`
 }

@@ -98,7 +98,8 @@ type FlowRecord struct {
 	Control uint64
 	FlowKey
 	Seen uint32 // in ticks
-	Ack  uint32
+	// Ack is what acknowledges the SYN-ACK. An outbound flow needs none, and has the policy.Moment at which it was opened.
+	Ack uint32
 }
 
 const (

@@ -23,6 +23,9 @@ func ReadRecord(room *layout.RoomHeader, r *layout.FlowRecord, now time.Duration
 		PeerAddr: policy.Addr(r.Where >> 32), Caller: uint16(r.Where >> 16), Service: uint16(r.Where), Proto: uint8(r.Who),
 		Outbound: r.Who&layout.OutboundFlag != 0, State: uint8(state - layout.Datagram), Ack: r.Ack, Seen: TimeOf(r.Seen, now),
 	}
+	if c.Outbound {
+		c.Ack, c.Opened = 0, policy.Moment(r.Ack)
+	}
 	if r.Who&layout.OutsideFlag != 0 {
 		c.Floating = policy.Addr(r.Who >> layout.FloatingShift)
 	} else {
@@ -57,7 +60,7 @@ func Import(room *layout.RoomHeader, buckets []layout.Bucket, cargo flow.Cargo, 
 			}
 			key.Who |= uint64(c.Floating) << layout.FloatingShift
 			seen := uint32((now - (cargo.Now - c.Seen)) >> layout.TickShift)
-			buckets[b][used[b]] = layout.FlowRecord{Control: state, FlowKey: key, Seen: seen, Ack: c.Ack}
+			buckets[b][used[b]] = layout.FlowRecord{Control: state, FlowKey: key, Seen: seen, Ack: cmp.Or(uint32(cargo.Local(c.Opened, now)), c.Ack)}
 			used[b]++
 		}
 	}

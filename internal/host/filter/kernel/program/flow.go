@@ -113,7 +113,7 @@ func (p *program) answers() *uint64 {
 		state := p.Var(p.state())
 		p.If(all(p.isSYNACK(), either(eq(state, layout.Opening), eq(state, layout.Answered))), func() {
 			p.Set(state, layout.Answered)
-			p.Set(&p.record(&p.flow.place).Ack, add(&p.seq, 1, &p.tcpPayload))
+			p.If(ne(&p.flow.to.vm, 0), func() { p.Set(&p.record(&p.flow.place).Ack, add(&p.seq, 1, &p.tcpPayload)) })
 		}, func() { p.noteEnd(state, layout.ResponderDone) })
 		p.updateRecord(state)
 	})
@@ -132,7 +132,12 @@ func (p *program) admit() *uint64 {
 		p.setEnds(initiator)
 		p.describe(&p.ip, &p.transport, initiator)
 		placed, opens, found := p.findRecord(), p.Var(1), p.Var(0)
+		// A SYN to the outside begins its flow again, so it is judged as one that has no record.
+		control, anew := p.Var(&p.flow.control), all(p.isSYN(), eq(&p.flow.to.vm, 0))
+		p.SetIf(anew, &p.flow.control, 0)
 		p.must(p.denial())
+		p.If(eq(&p.flow.to.vm, 0), func() { p.Set(&p.flow.ack, p.opened()) })
+		p.Set(&p.flow.control, control)
 		p.SetIf(all(p.is(packet.TCP), not(p.isSYN())), opens, 0)
 		p.SetIf(p.sharesAddress(placed, opens), found, 1)
 		p.ReturnIf(eq(&p.flow.recordable, 0), 0)
@@ -144,9 +149,10 @@ func (p *program) admit() *uint64 {
 			p.Return(p.addRecord(state))
 		})
 
+		p.If(anew, func() { p.Set(&p.record(&p.flow.place).Ack, &p.flow.ack) })
 		state := p.Var(p.state())
 		p.If(p.isSYN(), func() { p.SetIf(ge(state, layout.Closing), state, layout.Answered) }, func() {
-			acknowledges := all(eq(and(&p.tcpFlags, handshakeFlags|packet.FIN), packet.ACK), eq(&p.ack, &p.flow.ack))
+			acknowledges := all(eq(and(&p.tcpFlags, handshakeFlags|packet.FIN), packet.ACK), either(eq(&p.ack, &p.flow.ack), eq(&p.flow.to.vm, 0)))
 			p.SetIf(all(eq(state, layout.Answered), acknowledges), state, layout.Established)
 			p.noteEnd(state, layout.InitiatorDone)
 		})

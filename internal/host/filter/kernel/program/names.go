@@ -7,7 +7,7 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 
-	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -87,11 +87,12 @@ func (p *program) fromResolver() *uint64 {
 	return p.send(&p.to.device)
 }
 
-// Query is a flow that the resolver would open for a VM.
-type Query struct {
+// lookup is a flow that the resolver would open for a VM.
+type lookup struct {
 	VM       id.VM
 	Resolver policy.Addr
 	Proto    uint32
+	Name     covering
 }
 
 // A Referee gives the agent the verdict that a VM's own packet would get.
@@ -112,15 +113,10 @@ func LoadReferee(r *bpf.Resources, maps *layout.Maps) (*Referee, error) {
 	defer scratch.Close()
 	loaded, err := r.Load("palisade_refer", bpf.OwnLicence, bpf.Program(scratch, func(b *bpf.Builder) {
 		p := newProgram(b, maps)
+		p.asked = bpf.Persistent[covering](b)
 		p.begin()
 		reason := p.judgeQuery()
-		p.If(ne(reason, 0), func() {
-			p.count(reason)
-			p.If(ne(&p.room, 0), func() {
-				q := argument[Query](p)
-				p.addRefusal(flow.OwnLane, p.refusalKey(&q.Resolver, policy.DNSPort, &q.Proto, reason), 0)
-			})
-		})
+		p.If(ne(reason, 0), func() { p.count(reason) })
 		p.Return(add(verdictBase, reason))
 	}))
 	return &Referee{program: loaded}, err
@@ -128,7 +124,8 @@ func LoadReferee(r *bpf.Resources, maps *layout.Maps) (*Referee, error) {
 
 func (p *program) judgeQuery() *uint64 {
 	return p.function("judge_query", func() {
-		q, f := argument[Query](p), &p.flow
+		q, f := argument[lookup](p), &p.flow
+		bpf.Copy(p.Builder, p.asked, &q.Name)
 		p.must(p.enter(&q.VM))
 		p.ReturnIf(ge(&p.now, &p.host.Lease), packet.NoLease)
 		p.must(p.openTenant())
@@ -142,7 +139,11 @@ func (p *program) judgeQuery() *uint64 {
 }
 
 // Judge gives zero, or the reason to refuse.
-func (r *Referee) Judge(q Query) packet.Reason {
+func (r *Referee) Judge(vm id.VM, resolver policy.Addr, proto policy.Proto, name domain.Name) packet.Reason {
+	q := lookup{VM: vm, Resolver: resolver, Proto: uint32(proto)}
+	for i := range q.Name {
+		q.Name[i] = *bpf.As[layout.Digest](&name.Covering[i%len(name.Covering)])
+	}
 	verdict, err := run(&r.mu, r.program, q)
 	if err != nil || verdict < verdictBase {
 		return packet.NotRunning

@@ -27,6 +27,8 @@ type program struct {
 	*packetState
 	maps *layout.Maps
 	skb  *skBuff
+	// asked is nil but in a referee.
+	asked *covering
 }
 
 // packetState is what the program knows of the packet. Flags are zero or one.

@@ -120,6 +120,7 @@ func (p *program) addRecord(state any) *uint64 {
 		p.SetIf(ne(&p.floating, 0), who, or(who, shl(&p.floating, layout.FloatingShift), &p.detachments))
 		p.Set(&r.Who, who)
 		p.Set(&r.Where, &f.key.Where)
+		p.SetIf(eq(&f.to.vm, 0), &r.Ack, &f.ack)
 		p.Set(&r.Seen, shr(&p.now, layout.TickShift))
 		p.Atomic(asm.Xchg, &r.Control, p.controlFor(taken, state))
 		p.Return(0)

@@ -135,11 +135,20 @@ func (p *program) extend(side, floor *uint64, rules layout.Key, own, peer *form,
 		group := p.Var(bpf.Element(p.Builder, own.groups[:], i))
 		p.If(either(eq(group, 0), le(&q.reached, floor)), p.Break)
 		p.spend(groupEffort)
-		p.Set(&q.joined, sub(&own.from, bpf.Element(p.Builder, own.tenures[:], i)))
-		p.SetIf(lt(&q.joined, floor), &q.joined, floor)
+		p.setJoined(own, i, floor)
 		p.search(&p.store, p.find(&p.store, or(rules, group))) // Within search, find would be one function too deep for Linux 6.1.
 	})
+	if rules == layout.EgressKey {
+		p.searchDomains(own, floor)
+	}
 	p.If(gt(&q.reached, floor), func() { p.spend(roundEffort) }) // A search that was cut short denies nothing.
 	p.ReturnIf(eq(&q.reached, side), denial)
 	p.Set(side, &q.reached)
+}
+
+// setJoined gives the query the version from which an end has been in one of its groups, or the floor.
+func (p *program) setJoined(own *form, i, floor *uint64) {
+	q := &p.query
+	p.Set(&q.joined, sub(&own.from, bpf.Element(p.Builder, own.tenures[:], i)))
+	p.SetIf(lt(&q.joined, floor), &q.joined, floor)
 }

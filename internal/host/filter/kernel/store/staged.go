@@ -70,7 +70,7 @@ func listsOf(ops []byte) (lists ruleLists) {
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		switch op := &d.Op; op.Kind {
-		case policy.PutVM, policy.DeleteVM, policy.Renamed:
+		case policy.PutVM, policy.DeleteVM, policy.Renamed, policy.AddDomain, policy.RemoveDomain:
 		case policy.AddEntries, policy.RemoveEntries:
 			order, edits = slices.Grow(order, op.Entries.Len()), slices.Grow(edits, op.Entries.Len())
 			for entry := range op.Entries.All {

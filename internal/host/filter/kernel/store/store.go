@@ -201,6 +201,8 @@ func (s *store) needs(k layout.Key, n uint32) bool {
 		return true // The program drops a packet that finds one of these missing, even if it was empty.
 	case layout.IngressKey, layout.EgressKey, layout.BlocksKey, layout.EntriesKey:
 		return at[layout.Node](s, n).To > s.floor
+	case layout.DomainKey:
+		return at[layout.Domain](s, n).To > s.floor
 	case layout.FloatingKey:
 		b := s.find(layout.BindingKey | layout.Key(uint32(k)))
 		return s.fact(k)[0] != 0 && b != 0 && s.needs(layout.BindingKey, b)

@@ -70,6 +70,12 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 		for entry := range op.Entries.All {
 			entryKinds |= layout.EntryKind(entry.Shelf().Bits)
 		}
+		if op.EditsDomain() {
+			entryKinds |= layout.DomainKind
+			if err := t.setDomain(d.Version, op); err != nil {
+				return err
+			}
+		}
 		if t.deadlines.Follow(op) {
 			retimed = append(retimed, op.Group)
 		}
