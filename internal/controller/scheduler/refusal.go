@@ -8,7 +8,7 @@ import (
 )
 
 // smallBacklog is gone after a few quick commits, however slow the last ones were.
-const smallBacklog = 8 * maxWindow
+const smallBacklog = 8 * restWindow
 
 // Shuts reports whether Submit would find any write of a token Overloaded, so that the caller need not decode this one.
 func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) bool {
@@ -52,7 +52,7 @@ func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
 	token := l.find(tenant, r.Token)
 	limit := timing.Turn
 	switch {
-	case (token == nil || token.next == nil) && s.load() < w.size && (r.urgent() || !w.slowGrants) && !s.credit.fleet.drowning(now, s.credit.owed):
+	case (token == nil || token.next == nil) && s.load() < w.whole && (r.urgent() || !w.slowGrants) && !s.credit.fleet.drowning(now, s.credit.owed):
 		return false
 	case s.sheds(now, r, token) || s.sheds(now, r, &l.all):
 		limit = timing.Retry / 3 // so that few wait until they are overdue

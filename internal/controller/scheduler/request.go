@@ -63,7 +63,7 @@ func logCost(edits, bytes int) int { return requestCost + edits*editCost + bytes
 
 // price is what fair shares are counted in. It is capped, so that one change cannot cost its tenant many seconds of turns.
 func price(edits, bytes, hosts int) int {
-	return min(logCost(edits, bytes), maxWindow) + min(logCost(edits, 0)*min(hosts, widest)/hostsPerUnit, maxWindow/4)
+	return min(logCost(edits, bytes), restWindow) + min(logCost(edits, 0)*min(hosts, widest)/hostsPerUnit, restWindow/4)
 }
 
 func (r *Request) logCost() int { return logCost(r.Impact.Edits, r.Bytes) }
@@ -117,7 +117,9 @@ type Ticket struct {
 	flow             *node
 	element          *list.Element // in its flow's line
 	arrived, started time.Time
-	ahead            int           // the load in flight when it started
+	applied          time.Time     // here
+	ahead, ownAhead  int           // the load in flight when it started, and its tenant's part of that
+	idleBefore       time.Duration // the applier's, when it started
 	slotsBefore      time.Duration // its flow's slotsLasted when it came
 	claim            *claim        // of the slot in which it started, if any
 	version          id.Version    // at which it was applied

@@ -72,7 +72,7 @@ func New(cfg Config) *Scheduler {
 		ordinary: lane{nodes: map[nodeName]*node{}},
 		usage:    usage{tenants: map[id.Tenant]use{}},
 		recovery: recovery{down: true},
-		window:   window{size: maxWindow, least: min(max(cfg.Processors, 1)*leastWindow, maxWindow/4)},
+		window:   newWindow(cfg.Processors),
 		credit:   credit{accounts: map[id.Tenant]*account{}, rooms: map[id.Tenant]int{}, fleet: fleet{usual: timing.Batch}},
 		slot:     slot{lastClaim: cfg.Salt, outpaced: cfg.Outpaced},
 	}
@@ -127,7 +127,7 @@ func (s *Scheduler) Finish(now time.Time, t *Ticket, applied bool, version id.Ve
 	s.wake(now)
 	s.credit.unreserve(&t.Request)
 	s.slot.finish(now, t.claim)
-	t.version = version
+	t.version, t.applied = version, now
 	if applied && version > s.credit.leader(now) {
 		s.aheadOfLeader = append(s.aheadOfLeader, t)
 	} else {
@@ -142,6 +142,7 @@ func (s *Scheduler) Applied(changes []Change) {
 		s.credit.charge(c)
 		if c.Elsewhere {
 			s.usage.tick(c.At)
+			s.usage.elsewhere += logCost(c.Edits, c.Bytes)
 			s.usage.add(c.Tenant, use{elsewhere: price(c.Edits, c.Bytes, c.Hosts)})
 		}
 	}
@@ -153,7 +154,7 @@ func (s *Scheduler) Hear(now time.Time, b *Backlog) {
 	if b.WritesOff {
 		s.recovery.lose(now, timing.Turn)
 	}
-	s.window.line = b.Line
+	s.window.line, s.window.idle = b.Line, b.Idle
 	s.credit.hear(now, b)
 	s.unpark(now, &s.credit.parked)
 }
@@ -254,7 +255,7 @@ func (s *Scheduler) load() int { return s.urgent.all.load + s.ordinary.all.load 
 
 func (s *Scheduler) queued() int { return s.urgent.all.queued + s.ordinary.all.queued }
 
-func (s *Scheduler) full() bool { return s.load()-s.window.large >= s.window.size }
+func (s *Scheduler) full() bool { return s.load()-s.window.large >= s.window.whole }
 
 // count adds a request to those that wait, or takes it away.
 func (s *Scheduler) count(t *Ticket, n int) {
@@ -266,10 +267,10 @@ func (s *Scheduler) count(t *Ticket, n int) {
 
 // mayStart keeps a tenant to its part of the window, and large requests to theirs.
 func (s *Scheduler) mayStart(tenant *node) bool {
-	if tenant.next.large() && s.window.large >= s.window.size {
+	if tenant.next.large() && s.window.large >= min(s.window.whole, restWindow) {
 		return false
 	}
-	return tenant.load < ownWindow || tenant.load < s.window.own(&s.usage, id.Tenant(tenant.name))+s.load()/8
+	return tenant.load < ownWindow || tenant.load < s.window.own(s.usage.tenants[id.Tenant(tenant.name)])+s.load()/8
 }
 
 // startNext starts the request whose turn it is, or parks its flow if it lacks credit or the slot. It reports whether there was one.
@@ -297,7 +298,8 @@ func (s *Scheduler) startNext(now time.Time) bool {
 		return true
 	}
 	s.passed = passed
-	t.started, t.ahead = now, s.load()
+	t.started, t.ahead, t.ownAhead = now, s.load(), t.flow.parent.parent.load
+	t.idleBefore = s.window.idle
 	l.charge(t)
 	s.usage.add(t.Tenant, use{served: t.price()})
 	s.carry(t, t.logCost())
@@ -381,8 +383,10 @@ func (s *Scheduler) drop(now time.Time, t *Ticket, outcome Outcome) {
 func (s *Scheduler) vacate(now time.Time, t *Ticket, applied bool) {
 	w := &s.window
 	stood := now.Sub(w.workedAt)
-	w.measure(now, t, s.queued() > 0 || t.started.After(t.arrived))
-	w.adapt(now, t, s.load(), s.recovery.active(now))
+	trip := w.measure(now, t, s.queued() > 0)
+	trip.load, trip.own = max(s.load(), t.ahead), max(t.flow.parent.parent.load, t.ownAhead)
+	trip.elsewhere, trip.backlog = part(s.usage.elsewhere, trip.took), s.recovery.active(now)
+	w.adapt(now, trip)
 	s.recovery.finish(now, applied, stood)
 	if applied && stood > 0 {
 		// These clocks nearly stand while the log does, so an election is not taken for overload.

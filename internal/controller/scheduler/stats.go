@@ -20,8 +20,8 @@ func (r Resource) String() string { return [...]string{"window", "part", "credit
 
 // Stats is how a scheduler stands, and what it has done since it was made.
 type Stats struct {
-	// Window and InFlight are in small writes.
-	Window, InFlight float64
+	// Window, a tenant's Part of it, and InFlight are in small writes.
+	Window, Part, InFlight float64
 	// Line is how long commands wait for the applier, and Path how long the rest of a write's way through the log takes.
 	Line, Path time.Duration
 	// Waited adds up the time that all writes have waited for each resource.
@@ -33,8 +33,9 @@ type Stats struct {
 // Stats is for metrics.
 func (s *Scheduler) Stats() Stats {
 	out := s.stats
-	out.Window, out.InFlight = float64(s.window.size)/requestCost, float64(s.load())/requestCost
-	out.Line, out.Path = s.window.line, s.window.commit
+	out.Window, out.InFlight = float64(s.window.whole)/requestCost, float64(s.load())/requestCost
+	out.Part = float64(s.window.part) / requestCost
+	out.Line, out.Path = s.window.line, s.window.path
 	return out
 }
 

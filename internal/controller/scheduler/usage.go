@@ -18,6 +18,7 @@ type usage struct {
 	tenants     map[id.Tenant]use
 	mostTenants int
 	served      int           // to all of them
+	elsewhere   int           // the log's cost of all that other controllers took
 	age         time.Duration // since they were halved, as of agedAt
 	agedAt      time.Time
 	demand      demand
@@ -79,7 +80,7 @@ func (u *usage) tick(now time.Time) {
 	}
 	maps.DeleteFunc(u.tenants, func(_ id.Tenant, is use) bool { return max(is.asked, is.served, is.elsewhere) < forgotten })
 	u.tenants, u.scratch = slim.Map(u.tenants, &u.mostTenants), slim.Slice(u.scratch[:min(len(u.scratch), len(u.tenants))])
-	u.served, u.age, u.sharesAt = u.served/2, 0, time.Time{}
+	u.served, u.elsewhere, u.age, u.sharesAt = u.served/2, u.elsewhere/2, 0, time.Time{}
 }
 
 // underShare reports whether the tenant of a request, with all that it has waiting, is within its fair share.

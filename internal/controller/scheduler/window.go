@@ -1,45 +1,47 @@
 package scheduler
 
 import (
-	"cmp"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 const (
-	// maxWindow is the most cost that may be in flight. The window bounds the wait of the controllers' own
-	// commands and reads, which do not queue here.
-	maxWindow = 512 * requestCost
-	// ownWindow is what one tenant may have in flight in a lane, besides an eighth of all that is.
+	// restWindow is the cost that may be in flight at first, and again once nobody needs more. maxWindow is the most.
+	restWindow, maxWindow = 512 * requestCost, 8192 * requestCost
+	// ownWindow is what one tenant may always have in flight in a lane, besides an eighth of all that is.
 	ownWindow = 16 * requestCost
-	// ownRate is the requests a second for which that grows, where commits are slow for want of nothing but time.
-	ownRate = 6000
-	// slowWindow is the least that slow commits leave.
+	// ownRate is the writes a second that it may always make, so that another's flood does not hold it back where the path is long.
+	ownRate = 1000
+	// slowWindow is the least that a slow log leaves.
 	slowWindow = 2 * ownWindow
-	// leastWindow is what a lack of processors leaves, for each of them. Smaller batches would cost as much in all, and serve fewer.
-	leastWindow = 24 * requestCost
-	// delay is how long writes may stand behind each other in the log.
-	delay = timing.Retry / 2
+	// A lack of processors leaves leastRate writes a second for each of them, which take about a fifth of its time.
+	// That is never under leastWindow, since smaller batches would cost as much in all, and serve fewer.
+	leastRate, leastWindow = 500, 24 * requestCost
+
+	// A line of wholeLine narrows the window, and one of partLine a tenant's part of it. So one tenant's flood leaves the others the whole window.
+	wholeLine, partLine = timing.Crowded, timing.Batch
+	// unseenLine is how much longer than the quickest a path may be by chance. Any more may be a line that one tenant has made at a disk or a link.
+	unseenLine = timing.Retry
 )
 
 // window is the log as a resource. A write holds a place in it from its start until it is applied, and never while it waits for a barrier.
+//
+// A write's time in the log is its path, which disks, distance and chance explain, and the line in which it stands for the applier.
+// The window follows the line, which is measured where it forms. So it holds all that the log can serve, however long or uneven
+// the path, while revocations, reads and the controllers' own commands find little ahead of them.
 type window struct {
-	size, least int
+	// whole is the cost that may be in flight, and part what one tenant may have of that in a lane.
+	whole, part int
+	processors  int
 	large       int // the part of the load that large requests make
-	// line is how long committed commands wait for the applier.
-	line time.Duration
-	// commit is the time that disks and distance explain. A write spends any more behind other writes.
-	commit time.Duration
-	// quickest is that of the last write that was alone in the log, or of any quicker one since.
+
+	// line is how long committed commands wait for the applier, and idle is all the time in which that has had none.
+	line, idle time.Duration
+	// path is the mean of the rest of writes' times, and jitter their mean deviation.
+	path, jitter time.Duration
+	// quickest is the least of those times. It rises slowly while no write waits here.
 	quickest time.Duration
-	// usual is the mean time of the latest writes that were alone, or began and ended with no line.
-	usual time.Duration
-	// shortfall is by how much such writes are quicker than usual, on average. A line only slows writes, so this measures chance alone.
-	shortfall time.Duration
-	// delayedAt is when the present run of delayed writes began to end, or zero after a prompt one.
-	delayedAt time.Time
 	// runQueue is how long input last waited for a processor.
 	runQueue time.Duration
 	starved  bool
@@ -48,74 +50,113 @@ type window struct {
 
 	// workedAt is when the log last finished anything, or had nothing to do.
 	workedAt time.Time
-	// slowAt is when the log was last slow but for no queue and no lack of processors, crowdedAt when processors were last short, and narrowedAt when the window last shrank.
-	slowAt, crowdedAt, narrowedAt time.Time
+	// slowAt is when the log was last slow but for no queue and no lack of processors, and crowdedAt when processors were last short.
+	slowAt, crowdedAt time.Time
 }
 
-// measure takes the time of a write that has ended. lined says that it, or the next, has had to wait.
-func (w *window) measure(now time.Time, t *Ticket, lined bool) {
-	cost, took, unhindered := t.logCost(), now.Sub(t.started), t.ahead < slowWindow
-	if (unhindered || cost > slowWindow) && took > timing.SlowCommit/2 && took > 16*w.runQueue && !w.starved {
+// trip is a write's way through the log.
+type trip struct {
+	cost int
+	// line is the part of took that it stood in line, and idle the part in which the applier had nothing to do.
+	took, line, idle time.Duration
+	// load is the cost that was in flight here meanwhile, and own its tenant's part. elsewhere is about what other controllers had.
+	load, own, elsewhere int
+	// backlog says that writes have piled up in a fault.
+	backlog bool
+}
+
+func newWindow(processors int) window {
+	return window{whole: restWindow, part: ownWindow, processors: max(processors, 1)}
+}
+
+// measure takes a write that has ended. lined says that others wait for the log.
+func (w *window) measure(now time.Time, t *Ticket, lined bool) trip {
+	tr := trip{cost: t.logCost(), took: now.Sub(t.started), idle: w.idle - t.idleBefore}
+	tr.line = min(w.line, tr.took)
+	if behind := now.Sub(t.applied) - 2*timing.Beat; behind > tr.line { // the leader's word takes about so long to come
+		tr.line, tr.idle = behind, 0
+	}
+	if (t.ahead < slowWindow || tr.cost > slowWindow) && tr.took > timing.SlowCommit/2 && tr.took > 16*w.runQueue && !w.starved {
 		w.slowAt = now
 	}
-	if unhindered || took < w.commit {
-		w.commit = took
+	off, weight := tr.took-tr.line-w.path, float64(tr.cost)/float64(tr.cost+2*t.ahead)
+	w.jitter += time.Duration(float64(off.Abs()-w.jitter) * weight / 4)
+	w.path += time.Duration(float64(off) * weight)
+	switch path := tr.took - tr.line; {
+	case path < w.quickest, t.ahead == 0 && !w.workedAt.After(t.started): // it was alone, and no later write overtook it
+		w.quickest = path
+	case !lined:
+		w.quickest += time.Duration(float64(path-w.quickest) * weight / 8)
 	}
-	alone := t.ahead == 0 && !w.workedAt.After(t.started) // no later write overtook it
-	if alone || took < w.quickest {
-		w.quickest = took
-	}
-	var shortfall time.Duration
-	if alone || !lined {
-		shortfall = min(max(w.usual-took, 0), delay)
-		w.usual += (took - w.usual) * time.Duration(cost) / time.Duration(cost+4*t.ahead)
-	}
-	w.usual = min(w.usual, w.commit+delay)
-	w.shortfall += (shortfall - w.shortfall) * time.Duration(cost) / time.Duration(16*(cost+t.ahead))
+	return tr
 }
-
-// jitter is how much longer than usual a write may take by chance. If times are spread evenly, the longest is four shortfalls over their mean.
-func (w *window) jitter() time.Duration { return min(4*w.shortfall, delay) }
 
 // expected is the longest that a write takes with no line in the log.
-func (w *window) expected() time.Duration { return max(w.commit, w.usual) + w.jitter() }
+func (w *window) expected() time.Duration { return w.path + min(2*w.jitter, timing.Retry/2) }
 
-// adapt sizes the window by how long a write took. A backlog is late already, so only the rate counts while it drains.
-func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
-	cost, took := t.logCost(), now.Sub(t.started)
-	narrower := min(w.size, max(load, t.ahead)) - cost/2
-	delayed := took > w.commit+w.jitter()+delay && !backlog
-	w.delayedAt = cmp.Or(w.delayedAt, now)
-	if !delayed {
-		w.delayedAt = time.Time{}
+// adapt sizes the window by a write's trip. The applier's idle time counts as a line of less than nothing.
+func (w *window) adapt(now time.Time, t trip) {
+	line, crowding, least := t.line-t.idle, w.crowding(t), min(w.processors*leastWindow, restWindow/4)
+	// A controller that has a small part of the log is not why there is a line.
+	floor, used := min(max(t.elsewhere/8, slowWindow), restWindow/4), t.load
+	if crowding > timing.Crowded {
+		w.crowdedAt = now
 	}
 	switch {
-	case !backlog && (w.runQueue > timing.Crowded || w.starved && took > delay+2*w.quickest):
-		w.size, w.narrowedAt, w.crowdedAt = max(narrower, w.least), now, now
-	case backlog && took > timing.SlowCommit:
-		w.size = max(narrower, min(w.size, maxWindow/4))
-	case delayed && t.started.Before(w.delayedAt) && took <= timing.SlowCommit:
-		// A hiccup delays the writes that are in flight. Only a line also delays those that start after them.
-	case delayed, took > timing.SlowCommit:
-		floor := slowWindow
-		if w.crowded(now) {
-			floor = w.least
+	case t.took-t.line > timing.SlowCommit:
+		// There may be a line that cannot be seen from here, at a disk or a link.
+		line, floor = t.took, slowWindow
+		if t.backlog {
+			floor = restWindow / 4
+		} else if w.crowded(now) {
+			floor = least
 		}
-		w.size, w.narrowedAt = max(narrower, min(w.size, floor)), now
-	case backlog, w.runQueue < timing.Crowded/2 && now.Sub(w.narrowedAt) >= timing.Turn:
-		w.size = min(w.size+cost, maxWindow)
-	case w.runQueue < timing.Crowded/2:
-		// Signs of overload come several commits late, and a window that doubled with each would swing between its ends.
-		w.size = min(w.size+cost/4, maxWindow)
+	case crowding > max(line, partLine) && line <= wholeLine:
+		line, floor = crowding, max(least, int(float64(w.processors*leastRate*requestCost)*min(t.took, timing.Retry).Seconds()))
+		if line > wholeLine {
+			used = max(used, w.whole/2) // one look at the run queue is no reason for a leap
+		}
+	}
+	w.whole = t.steer(w.whole, t.gain(wholeLine-line, 1), 2*used, floor, restWindow)
+	line = max(line, t.took-t.line-w.quickest-unseenLine)
+	if gain := t.gain(partLine-line, float64(t.own)/float64(t.load)); t.own >= w.part/2 || gain > 0 { // a light tenant's write does not narrow it
+		w.part = t.steer(w.part, gain, 2*t.own, ownWindow, ownWindow)
 	}
 }
 
-// own is ownWindow, or more where commits are slow. Its rate is for the whole cluster, so what the tenant has had through other controllers counts against that.
-// On a log that is slower than that rate, the mean time is itself a line. So it counts only as far as the log has been seen to serve that much.
-func (w *window) own(u *usage, tenant id.Tenant) int {
-	rate := ownRate*requestCost - float64(u.tenants[tenant].elsewhere)/halfLife.Seconds()
-	own := max(int(rate*w.quickest.Seconds()), min(int(rate*w.usual.Seconds()), part(u.served, delay)))
-	return max(ownWindow, min(own, w.size/2))
+// gain is by what part a window should change in one round trip, to lengthen the line by half of some time. share is its part of the load.
+func (t trip) gain(by time.Duration, share float64) float64 {
+	return min(max(by.Seconds()/(2*share*max(t.took, timing.Step).Seconds()), -0.5), 1)
+}
+
+// steer returns a window's size after the trip. Unless a line narrows it, it keeps at least rest, and no more than is needed.
+func (t trip) steer(size int, gain float64, needed, floor, rest int) int {
+	// Each controller adds two writes in each round trip, so that those which share a line come to equal windows.
+	step := int(gain*float64(t.cost)) + 2*requestCost*t.cost/size
+	switch {
+	case gain < 0:
+		return max(min(size, needed)+step, min(size+t.cost, floor))
+	case size < max(needed, rest):
+		return min(size+step, maxWindow)
+	}
+	return max(size-size*t.cost/(16*t.load), rest)
+}
+
+// crowding is the line for processors. A backlog is late already, so it may have them all while it drains.
+func (w *window) crowding(t trip) time.Duration {
+	switch {
+	case t.backlog:
+		return 0
+	case w.starved: // Go's queues do not show the kernel's
+		return max(w.runQueue, t.took-timing.Retry/2)
+	}
+	return w.runQueue
+}
+
+// own is a tenant's part of the window. However long the line, it holds ownRate, less what the tenant has had through other controllers.
+func (w *window) own(u use) int {
+	rate := ownRate*requestCost - float64(u.elsewhere)/halfLife.Seconds()
+	return max(ownWindow, min(max(w.part, int(rate*w.quickest.Seconds())), w.whole/2))
 }
 
 func (w *window) stopped(now time.Time) bool { return now.Sub(w.workedAt) > timing.SlowCommit/2 }
@@ -127,7 +168,7 @@ func (w *window) hindered(now time.Time) bool {
 
 // slow reports that even a write with little ahead of it takes long.
 func (w *window) slow(now time.Time) bool {
-	return max(w.commit, now.Sub(w.workedAt)) > timing.SlowCommit/2
+	return max(w.path+w.line, now.Sub(w.workedAt)) > timing.SlowCommit/2
 }
 
 func (w *window) crowded(now time.Time) bool { return now.Sub(w.crowdedAt) < timing.Turn }

@@ -24,6 +24,7 @@ var queueColumns = [...]struct {
 	{"part", "writes_waited_seconds_total", "part", 1, true},
 	{"credit", "writes_waited_seconds_total", "credit", 1, true},
 	{"window", "log_window_writes", "", 1, false},
+	{"tenant's", "log_tenant_window_writes", "", 1, false},
 	{"in flight", "log_in_flight_writes", "", 1, false},
 	{"line", "log_line_seconds", "", 1000, false},
 	{"path", "log_path_seconds", "", 1000, false},

@@ -19,6 +19,7 @@ func (q *Queue) Collect(out chan<- prometheus.Metric) {
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	give(gauge, "log_window_writes", "How many small writes this controller lets into the log at once.", stats.Window, nil)
+	give(gauge, "log_tenant_window_writes", "How many of those one tenant may have.", stats.Part, nil)
 	give(gauge, "log_in_flight_writes", "How many small writes it has there, or their worth in larger ones.", stats.InFlight, nil)
 	give(gauge, "log_line_seconds", "How long committed commands wait for the applier.", stats.Line.Seconds(), nil)
 	give(gauge, "log_path_seconds", "How long the rest of a write's way through the log takes.", stats.Path.Seconds(), nil)

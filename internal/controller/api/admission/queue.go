@@ -57,7 +57,11 @@ type Queue struct {
 
 // New returns an empty queue. outpaced is that of scheduler.Config. send must not wait.
 func New(outpaced func() bool, send func(scheduler.Envelope)) *Queue {
-	q := &Queue{scheduler: scheduler.New(scheduler.Config{Salt: rand.Uint64(), Processors: runtime.GOMAXPROCS(0), Outpaced: outpaced}), send: send, heard: make(chan struct{}, 1), began: time.Now()}
+	return newQueue(scheduler.Config{Salt: rand.Uint64(), Processors: runtime.GOMAXPROCS(0), Outpaced: outpaced}, send)
+}
+
+func newQueue(cfg scheduler.Config, send func(scheduler.Envelope)) *Queue {
+	q := &Queue{scheduler: scheduler.New(cfg), send: send, heard: make(chan struct{}, 1), began: time.Now()}
 	q.timer = time.AfterFunc(math.MaxInt64, func() { q.do(func(time.Time) { q.timerAt = time.Time{} }) })
 	return q
 }

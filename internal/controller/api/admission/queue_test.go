@@ -56,7 +56,9 @@ type plant struct {
 	// leaderLags has the hosts' line stand for the leader's applier.
 	leaderLags     bool
 	longestLogLine time.Duration
-	all            sync.WaitGroup
+	// waited is the line in which the last write stood, and idle the time that the log had no work, up to logFree.
+	waited, idle time.Duration
+	all          sync.WaitGroup
 }
 
 const peak = 700 // a controller's third of Kestrel's changes a second
@@ -66,9 +68,9 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &plant{
 			perCommand:  time.Second / time.Duration(logRate),
-			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)),
+			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)), logFree: time.Now(),
 		}
-		p.Queue = New(p.faulty.Load, nil)
+		p.Queue = newQueue(scheduler.Config{Processors: 8, Outpaced: p.faulty.Load}, nil)
 		p.run(t)
 		go p.report(t.Context())
 		p.commit.Store(int64(2 * time.Millisecond))
@@ -99,6 +101,9 @@ func (p *plant) report(ctx context.Context) {
 			p.spread++
 		}
 		b := &scheduler.Backlog{Spread: id.Version(p.spread), Leader: id.Forever, Swampers: p.swampers}
+		if b.Line, b.Idle = p.waited, p.idle+max(time.Since(p.logFree), 0); time.Now().After(p.logFree.Add(time.Duration(p.commit.Load()))) {
+			b.Line = 0
+		}
 		if p.leaderLags {
 			b.Leader, b.Spread = b.Spread, id.Version(len(p.acknowledged))
 		}
@@ -142,10 +147,10 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wait := max(time.Until(*free), 0) + work
-	*free = time.Now().Add(wait)
 	if free == &p.logFree {
-		p.longestLogLine = max(p.longestLogLine, wait)
+		p.longestLogLine, p.idle = max(p.longestLogLine, wait), p.idle+max(time.Since(*free), 0)
 	}
+	*free = time.Now().Add(wait)
 	return wait
 }
 
@@ -156,8 +161,13 @@ func (p *plant) write(r Request, c *tally) {
 		ticket, err = p.Enter(context.Background(), r.forScheduler())
 	}
 	if err == nil {
-		took := time.Duration(p.commit.Load()) + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
+		work := p.perCommand * time.Duration(1+r.Edits/8)
+		waited := p.line(&p.logFree, work) - work
+		took := time.Duration(p.commit.Load()) + waited + work
 		time.Sleep(min(took, 2*timing.Turn))
+		p.mu.Lock()
+		p.waited = waited
+		p.mu.Unlock()
 		if took > 2*timing.Turn {
 			err = ErrStalled
 			p.Leave(ticket, false, 0)

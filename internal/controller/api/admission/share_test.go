@@ -72,10 +72,11 @@ func TestASlowControllerSendsItsLineToTheOthers(t *testing.T) {
 	})
 }
 
-// flood is a tenant whose changes come through other controllers, 20 a second.
+// flood is a tenant whose changes come through other controllers, 20 a second. They keep a line in the log, as far as those let them.
 func (p *plant) flood(length time.Duration, r Request) {
 	p.all.Go(func() {
 		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			p.line(&p.logFree, 60*time.Millisecond-p.line(&p.logFree, 0))
 			p.apply(r, true)
 		}
 	})
