@@ -95,6 +95,18 @@ func (o oracle) checkIndex(t *testing.T, l *Ledger) {
 	}
 }
 
+func (o oracle) checkLately(t *testing.T, l *Ledger) {
+	t.Helper()
+	if want := len(slices.Collect(o.Groups())) > 0; l.HadRules(tenant) != want {
+		t.Fatalf("HadRules is not %v", want)
+	}
+	for a := firstAddr; a < firstAddr+addrs; a++ {
+		if want := slices.ContainsFunc(o.Spans(a), func(s policy.VMSpan) bool { return len(s.Groups) > 0 }); l.HadGroups(tenant, a) != want {
+			t.Fatalf("HadGroups is not %v for %v", want, o.Spans(a))
+		}
+	}
+}
+
 // oddEdit draws a block, a live move, or an op that may change nothing.
 func (f *facts) oddEdit() policy.Op {
 	switch vm, exists := f.vms[f.addr()]; {
@@ -153,6 +165,7 @@ func TestAWindowIsWhatATableMakesOfTheSameOps(t *testing.T) {
 					t.Fatalf("seed %d, step %d: the window has other facts", seed, step)
 				}
 				o.checkIndex(t, l.Ledger())
+				o.checkLately(t, l.Ledger())
 				o.checkTurns(t, l.Turns(tenant))
 			}
 			mostShared = max(mostShared, ledgers[0].Turns(tenant).Shared())

@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -57,12 +56,7 @@ func (s *View) CutOff(t id.Tenant, v *model.VM) bool {
 	if held := s.ledger.Held(); held || s.Settled(t) {
 		return !held
 	}
-	table := s.ledger.Table(t)
-	for range table.Groups() {
-		return v != nil && len(v.Quarantines) > 0 &&
-			(v.Version <= table.Floor() || !slices.ContainsFunc(table.Spans(v.Addr), func(s policy.VMSpan) bool { return len(s.Groups) > 0 }))
-	}
-	return true
+	return !s.ledger.HadRules(t) || v != nil && len(v.Quarantines) > 0 && (v.Version <= s.ledger.Floor(t) || !s.ledger.HadGroups(t, v.Addr))
 }
 
 // RolledOut is Enforced but for holds and restores.
