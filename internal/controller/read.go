@@ -62,8 +62,12 @@ func (c *controller) overview() rollout.Overview {
 }
 
 // Sighting is replica.Replica.Sighting.
-func (c *controller) Sighting(s rollout.SessionRef) rollout.Sighting {
-	return c.replica.Sighting(c.Now(), s)
+func (c *controller) Sighting(s rollout.SessionRef) rollout.Sighting { return c.Sightings()(s) }
+
+// Sightings is Sighting at one reading of the clock: each is a system call.
+func (c *controller) Sightings() func(rollout.SessionRef) rollout.Sighting {
+	now := c.Now()
+	return func(s rollout.SessionRef) rollout.Sighting { return c.replica.Sighting(now, s) }
 }
 
 // Snapshot is replica.Replica.Snapshot, with the state that it captured.

@@ -5,6 +5,7 @@ package id
 import (
 	"log/slog"
 	"math"
+	"math/bits"
 	"strconv"
 	"strings"
 
@@ -97,10 +98,13 @@ func ParseRule(s string) (Rule, bool) { return parse[Rule]("r-", s, 64) }
 func ParseAPIToken(s string) (APIToken, bool) { return parse[APIToken]("tok-", s, APITokenBits) }
 
 // format is on the path of every id in every answer, where package fmt showed in profiles.
-func format(prefix string, n uint64, bits int) string {
-	const zeros = "0000000000000000"
-	digits := strconv.AppendUint(make([]byte, 0, len(zeros)), n, 16)
-	return prefix + zeros[:max(0, bits/4-len(digits))] + string(digits)
+func format(prefix string, n uint64, width int) string {
+	var room [24]byte
+	text := append(room[:0], prefix...)
+	for shift := max(width, bits.Len64(n)+3)/4*4 - 4; shift >= 0; shift -= 4 {
+		text = append(text, "0123456789abcdef"[n>>shift&15])
+	}
+	return string(text)
 }
 
 func parse[T ~uint32 | ~uint64](prefix, s string, bits int) (T, bool) {

@@ -49,7 +49,7 @@ func (p Prefix) Covers(q Prefix) bool { return p.Bits <= q.Bits && p.Contains(q.
 // IP converts the block to the standard library's type.
 func (p Prefix) IP() netip.Prefix { return netip.PrefixFrom(p.Addr.IP(), int(p.Bits)) }
 
-func (p Prefix) String() string { return p.IP().String() }
+func (p Prefix) String() string { return string(p.IP().AppendTo(make([]byte, 0, 18))) }
 
 // Endpoint is an IPv4 address and a UDP port.
 type Endpoint struct {

@@ -327,8 +327,10 @@ func (b *Backend) Fleet() rollout.Overview {
 	return o
 }
 
-// Sighting takes no lock, since its callers hold it.
-func (b *Backend) Sighting(rollout.SessionRef) rollout.Sighting {
+// Sightings takes no lock, since its callers hold it.
+func (b *Backend) Sightings() func(rollout.SessionRef) rollout.Sighting { return b.sighting }
+
+func (b *Backend) sighting(rollout.SessionRef) rollout.Sighting {
 	if b.faults.HostsUnheard {
 		return rollout.Sighting{Ago: time.Minute}
 	}

@@ -41,7 +41,7 @@ func (q *question) hinder(s *frame.Server, out *client.Explanation) (holdUp stri
 	}
 	for _, e := range []end{q.from, q.to} {
 		if out.Allowed && e.vm != nil {
-			q.noteVM(out, e, q.st.Seen(e.vm, s.Backend.Sighting))
+			q.noteVM(out, e, q.st.Seen(e.vm, s.Backend.Sightings()))
 		}
 	}
 	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {

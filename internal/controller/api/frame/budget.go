@@ -38,7 +38,7 @@ func (c *Caller) payFirst(write, waits, streams bool) error {
 		return nil
 	case waits: // its change has been made, and a refusal would pass for that one's
 		c.paid = true
-		c.spend(meter.Request, 0)
+		c.spend(meter.Request)
 		return nil
 	case write && size >= 0 && size <= smallWrite:
 		return nil
@@ -56,7 +56,11 @@ func (c *Caller) pay(cost time.Duration) error {
 	if c.paid {
 		return nil
 	}
-	err := c.heed(c.Server.meter.Admit(time.Now(), c.payer(), cost, c.Unread))
+	late := c.Unread
+	if c.kind == meter.Read {
+		late += c.Server.waitForRead()
+	}
+	err := c.heed(c.Server.meter.Admit(time.Now(), c.payer(), cost, late))
 	c.paid = err == nil
 	return err
 }
@@ -72,9 +76,9 @@ func (c *Caller) heed(v meter.Verdict) error {
 }
 
 // spend charges for work that is done already.
-func (c *Caller) spend(cost, waited time.Duration) {
+func (c *Caller) spend(cost time.Duration) {
 	if c.Token != nil {
-		c.Server.meter.Charge(time.Now(), c.payer(), cost, waited)
+		c.Server.meter.Charge(time.Now(), c.payer(), cost)
 	} else {
 		c.intake.waste(cost)
 	}
@@ -85,7 +89,7 @@ func (c *Caller) measure(work func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began := threadTime()
-	defer func() { c.spend(threadTime()-began, 0) }()
+	defer func() { c.spend(threadTime() - began) }()
 	return work()
 }
 
@@ -98,6 +102,6 @@ func threadTime() time.Duration {
 // settleTime ends a request's account. One that was refused, or that nobody paid for, counts against its connection.
 func (c *Caller) settleTime() {
 	if !c.paid || c.Answer.status == http.StatusTooManyRequests {
-		c.intake.waste(meter.Request)
+		c.intake.waste(meter.Refusal)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // Caller is who makes one request.
@@ -22,6 +23,8 @@ import (
 // inside the linearizable read, so a revoked token achieves nothing anywhere.
 type Caller struct {
 	sawUnknown bool // a VM in the answer has that state
+	// sight is nil until its last read has looked at a VM.
+	sight func(rollout.SessionRef) rollout.Sighting
 
 	Server  *Server
 	Request *http.Request
@@ -44,7 +47,8 @@ type Caller struct {
 	Fresh bool
 
 	Answer  answer
-	Rules   ruleRoom
+	rules   room[client.Rule]
+	vms     room[client.VM]
 	Payer   share.Holder
 	Charged int    // bytes, in server.memory
 	spent   int    // of those

@@ -3,10 +3,8 @@ package frame
 import (
 	"io"
 	"math/bits"
-	"slices"
 	"sync"
 
-	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/encoded"
 )
 
@@ -19,7 +17,8 @@ func marshal(w io.Writer, v any) error {
 func (a *answer) encode(v any, last bool) {
 	var text pieces
 	if encoded.Write(&text, v) == nil {
-		a.caller.Rules.release()
+		a.caller.rules.release(&spareRules)
+		a.caller.vms.release(&spareVMs)
 		// The writer may be anyone's, and still be sending those bytes after it has failed.
 		if a.send(last, text...) == nil {
 			text.release()
@@ -72,31 +71,4 @@ func (p *pieces) release() {
 		releasePiece(piece)
 	}
 	*p = nil
-}
-
-// ruleRoom lends a read the lists for its groups' rules, which are larger than their text and needed only until that is written.
-type ruleRoom struct{ lent *[]client.Rule }
-
-var spareRules = sync.Pool{New: func() any { return new([]client.Rule) }}
-
-func (r *ruleRoom) Take(n int) []client.Rule {
-	const mostLent = 2048
-	if r.lent == nil {
-		r.lent = spareRules.Get().(*[]client.Rule)
-	}
-	from := len(*r.lent)
-	if n == 0 || from+n > mostLent {
-		return make([]client.Rule, n)
-	}
-	*r.lent = slices.Grow(*r.lent, n)[:from+n]
-	return slices.Clip((*r.lent)[from:])
-}
-
-func (r *ruleRoom) release() {
-	if r.lent != nil {
-		clear(*r.lent)
-		*r.lent = (*r.lent)[:0]
-		spareRules.Put(r.lent)
-		r.lent = nil
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,7 @@ const (
 
 // Listen bounds the connections that the API's clients may hold, and what they move at a time.
 func (s *Server) Listen(l net.Listener) net.Listener {
-	processors := max(2, runtime.GOMAXPROCS(0))
+	processors := max(2, s.processors)
 	return &intake{
 		Listener: share.Listen(arrival.Listen(l), maxConnections, 4), server: s,
 		processors: processors, turns: share.NewTurns(turnsPerProcessor * processors),

@@ -124,7 +124,7 @@ func (a *answer) send(last bool, parts ...[]byte) error {
 				return errAnswerRefused
 			}
 		}
-		a.caller.spend(time.Duration(size)*answerByte, 0)
+		a.caller.spend(time.Duration(size) * answerByte)
 		a.Allow(answerTime + time.Duration(size)*time.Second/slowestReader)
 	}
 	if !a.Begin() {

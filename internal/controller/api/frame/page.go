@@ -61,7 +61,12 @@ func listChanged() error {
 
 // Page converts a page of the state's objects.
 func Page[S, T any](c *Caller, st *store.View, p model.Page[S], convert func(S) T) client.Page[T] {
-	out := client.Page[T]{Items: make([]T, len(p.Items)), Next: c.Cursor(p.Next), Version: client.Version(st.Ledger().Version())}
+	return PageIn(c, st, make([]T, len(p.Items)), p, convert)
+}
+
+// PageIn is Page, given a list for the items.
+func PageIn[S, T any](c *Caller, st *store.View, items []T, p model.Page[S], convert func(S) T) client.Page[T] {
+	out := client.Page[T]{Items: items, Next: c.Cursor(p.Next), Version: client.Version(st.Ledger().Version())}
 	for i, item := range p.Items {
 		out.Items[i] = convert(item)
 	}

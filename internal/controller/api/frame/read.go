@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -13,14 +14,22 @@ import (
 
 // Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
 const (
-	readTurns, fileTurns, longTurns = 4, 2, 2
-	// mostPassing bounds the plain reads that run with no turn, since each may hold 16 MiB that is not yet charged for.
-	mostPassing = 16
+	dearTurns = 2 // of each kind
+	// mostReadTurns bounds the plain reads, since each may hold 16 MiB that is not yet charged for.
+	mostReadTurns = 16
 	// A plain read is charged by the clock, up to longestPlain. Any more is likely time without a processor.
 	longestPlain = 2 * time.Millisecond
 	// turnPatience is under the client's AttemptTimeout, so that a busy controller is not taken for dead.
 	turnPatience = 1500 * time.Millisecond
 )
+
+// readTurns leaves processors free for the log, whose goroutines would otherwise wait behind all the reads that one answer of the leader wakes.
+func readTurns(processors int) int { return min(max(processors/2, 2)+1, mostReadTurns) }
+
+// waitForRead is about how long the plain reads that wait for a turn will take.
+func (s *Server) waitForRead() time.Duration {
+	return time.Duration(s.Reads.Waiting()) * meter.Request / time.Duration(s.processors)
+}
 
 // Turns returns the turns that plain reads take, and those of dearer work, so that a test can tell which a request needs.
 func (s *Server) Turns() (common *share.Turns, others []*share.Turns) {
@@ -37,12 +46,9 @@ func (c *Caller) EndTurn() {
 // InTurn does work in a turn. A GET keeps the turn until its answer is encoded and charged for.
 func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() error) error {
 	c.EndTurn()
-	s, asked := c.Server, time.Now()
+	s := c.Server
 	plain := turns == s.Reads
-	if c.leave = turns.Pass(); c.leave == nil {
-		c.leave = turns.Take(ctx, c.Payer, turnPatience)
-	}
-	if c.leave == nil {
+	if c.leave = turns.Take(ctx, c.Payer, turnPatience); c.leave == nil {
 		return Overloaded()
 	}
 	if c.Request.Method != http.MethodGet {
@@ -50,7 +56,7 @@ func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() err
 	}
 	if plain {
 		began := time.Now()
-		defer func() { c.spend(min(time.Since(began), longestPlain), began.Sub(asked)) }()
+		defer func() { c.spend(min(time.Since(began), longestPlain)) }()
 		return work()
 	}
 	// Dear requests are admitted before their cost is known, so they are judged again. One that has had a turn goes on.
@@ -84,6 +90,7 @@ func (s *Server) readBy(ctx context.Context, f func(*store.View)) error {
 func (s *Server) Read(ctx context.Context, f func(*store.View) error) (outcome error) {
 	c := CallerOf(ctx)
 	c.EndTurn()
+	c.sight = nil
 	read := s.ReadFresh
 	if ctx.Done() == c.Request.Context().Done() { // the route has set no limit of its own
 		ctx, read = s.quorumWait.next(), s.readBy

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -115,9 +114,6 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 				return c.gotNoTurn(err)
 			}
 		}
-		if c.Token != nil {
-			growStack() // only now, since it has been charged for
-		}
 		if err := checkParameters(o.Parameters, r); err != nil {
 			return err
 		}
@@ -129,7 +125,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 		// The API speaks only JSON, whatever a tool such as curl calls it.
 		delete(r.Header, "Content-Type")
 		delete(r.Header, "Accept")
-		handle(exchange{humago.NewContext(o, r.WithContext(context.WithValue(r.Context(), CallerKey{}, c)), &c.Answer)})
+		handle(exchange{humago.NewContext(o, r, &c.Answer), context.WithValue(r.Context(), CallerKey{}, c)})
 		return nil
 	})
 }
@@ -139,14 +135,6 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 func reads(o *huma.Operation) bool {
 	return o.Method == http.MethodGet && !slices.Contains([]string{"backup", "get-snapshot-key", "export-disk", "export-kept-disk", "get-console-log"}, o.OperationID) ||
 		slices.Contains([]string{"plan-policy", "check-change", "preview-change", "digest-seed", "revoke-token", "create-sign-in-link", "sign-in", "sign-out"}, o.OperationID)
-}
-
-// growStack has the stack that a handler needs made now, while there are few frames to move.
-//
-//go:noinline
-func growStack() {
-	var room [8 << 10]byte
-	runtime.KeepAlive(&room)
 }
 
 // serve is the one way to the mux, so that every answer is charged for and has a deadline.
@@ -176,11 +164,15 @@ func (s *Server) servePublic(pattern string, handler http.Handler) {
 	})
 }
 
-// exchange leaves read deadlines to the server's ReadTimeout. On HTTP/2, each
-// one that huma set would be a message to the goroutine that a whole connection shares.
-type exchange struct{ humaContext }
+// exchange gives huma the caller's context with no copy of the request, and leaves read deadlines to the server's ReadTimeout.
+type exchange struct {
+	humaContext
+	ctx context.Context
+}
 
 type humaContext = huma.Context
+
+func (e exchange) Context() context.Context { return e.ctx }
 
 func (exchange) SetReadDeadline(time.Time) error { return nil }
 

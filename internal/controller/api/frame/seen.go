@@ -12,7 +12,10 @@ import (
 
 // See returns how a VM is doing, and notes for ShowVMs if that is unknown.
 func (c *Caller) See(st *store.View, v *model.VM) model.Seen {
-	seen := st.Seen(v, c.Server.Backend.Sighting)
+	if c.sight == nil {
+		c.sight = c.Server.Backend.Sightings()
+	}
+	seen := st.Seen(v, c.sight)
 	c.sawUnknown = c.sawUnknown || seen.Status == model.StatusUnknown
 	return seen
 }
@@ -44,7 +47,7 @@ func (s *Server) MarkUnseen(c *change.Change) {
 				continue
 			}
 			if v := st.VM(c.Tenant, *e.StartVM); v != nil {
-				e.Unseen = st.Seen(v, s.Backend.Sighting).Status == model.StatusUnknown
+				e.Unseen = st.Seen(v, s.Backend.Sightings()).Status == model.StatusUnknown
 			}
 		}
 	})

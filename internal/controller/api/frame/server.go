@@ -57,8 +57,8 @@ type Backend interface {
 	Fleet() rollout.Overview
 	// AwaitFleet returns once Fleet has been current for so long, which after a start or a cut it has not.
 	AwaitFleet(context.Context, time.Duration) error
-	// Sighting is the evidence of whether a session passes traffic. It takes no lock.
-	Sighting(rollout.SessionRef) rollout.Sighting
+	// Sightings reads the clock, and returns the evidence of whether each session passes traffic as of then. That takes no lock.
+	Sightings() func(rollout.SessionRef) rollout.Sighting
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 	// Snapshot holds commands up for as long as it takes to list the hosts and tenants. write does not.
 	Snapshot() (of *store.View, write func(io.Writer) error)
@@ -120,6 +120,7 @@ type Server struct {
 
 	quorumWait, checkWait deadlines
 
+	processors int
 	meter      *meter.Meter
 	Writes     *admission.Queue
 	unattended *share.Budget
@@ -143,26 +144,27 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Writes == nil {
 		opts.Writes = admission.Alone()
 	}
+	processors := runtime.GOMAXPROCS(0)
 	s := &Server{
+		processors: processors,
 		Backend:    backend,
 		Opts:       opts,
 		mux:        http.NewServeMux(),
 		logBudget:  rate.NewLimiter(20, 200),
 		Memory:     cmp.Or(opts.Memory, NewRequestMemory()),
-		Reads:      share.NewTurns(readTurns),
-		LookBacks:  share.NewTurns(readTurns),
-		LongReads:  share.NewTurns(longTurns),
-		Files:      share.NewTurns(fileTurns),
+		Reads:      share.NewTurns(readTurns(processors)),
+		LookBacks:  share.NewTurns(dearTurns),
+		LongReads:  share.NewTurns(dearTurns),
+		Files:      share.NewTurns(dearTurns),
 		asking:     share.NewTurns(2),
 		Writes:     opts.Writes,
 		Yield:      runtime.Gosched,
 		hostsAsked: share.NewBudget(hostsAsked),
 		unattended: share.NewBudget(unattendedChanges),
 	}
-	s.meter = meter.New(meter.Config{Processors: runtime.GOMAXPROCS(0), RunQueue: s.Writes.RunQueue, Backlog: s.Writes.Backlog})
+	s.meter = meter.New(meter.Config{Processors: processors, RunQueue: s.Writes.RunQueue, Backlog: s.Writes.Backlog})
 	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
 	s.rollouts.start(backend.Peek)
-	s.Reads.LetPass(min(runtime.GOMAXPROCS(0)+readTurns, mostPassing))
 	s.vigil.read = s.ReadFresh
 	s.Metrics = newMetrics(s)
 	s.Huma = huma.NewAPI(humaConfig(), adapter{s})

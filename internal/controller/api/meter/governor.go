@@ -26,12 +26,9 @@ const (
 
 // governor finds the largest budget, the same for every tenant, with which requests are read promptly.
 type governor struct {
-	// These are of the requests that were served since the last review.
-	spent, unread   time.Duration
-	served, refused int
-	// waited is for how long those that have worked since then first waited for a turn.
-	waited time.Duration
-	worked int
+	// These are of the requests that were read since the last review. shed were within their budgets, and refused only for being late.
+	spent, unread         time.Duration
+	served, refused, shed int
 
 	age time.Duration // for how long requests lay unread, on average, at the last review
 	// usual is the cores that requests took while they were prompt.
@@ -74,10 +71,14 @@ type given struct {
 	budget float64
 }
 
-// noteServed takes a request, and the mark of the census that last counted its tenant.
-func (g *governor) noteServed(now time.Time, unread time.Duration, counted *time.Time) {
+// noteRead takes a request, and the mark of the census that last counted its tenant.
+func (g *governor) noteRead(now time.Time, unread time.Duration, refused bool, counted *time.Time) {
 	g.unread += unread
-	g.served++
+	if refused {
+		g.refused++
+	} else {
+		g.served++
+	}
 	if now.Sub(g.censusAt) > memory {
 		g.censusAt, g.active, g.counted = now, g.counted, 0
 	}
@@ -96,11 +97,12 @@ func (g *governor) budget() float64 {
 
 // review ends a period, and reports whether an overload has begun.
 func (g *governor) review(now time.Time, passed time.Duration) (overload bool) {
-	age := g.unread/time.Duration(max(g.served, 1)) + g.waited/time.Duration(max(g.worked, 1))
+	age := g.unread / time.Duration(max(g.served+g.refused, 1))
 	last := stretch{1, passed, g.spent, age - g.age}
-	g.age, g.spent, g.unread, g.served, g.refused, g.waited, g.worked = age, 0, 0, 0, 0, 0, 0
+	asked := float64(g.served+g.shed+1) / float64(g.served+1)
+	g.age, g.spent, g.unread, g.served, g.refused, g.shed = age, 0, 0, 0, 0, 0
 	if g.fair > 0 {
-		g.adjust(now, last)
+		g.adjust(now, last, asked)
 		return false
 	}
 	if age < standing {
@@ -109,13 +111,15 @@ func (g *governor) review(now time.Time, passed time.Duration) (overload bool) {
 		return false
 	}
 	g.late.add(last)
+	// The last period may end with the first requests after a burst, so it cannot show that there was none.
+	lasting := g.growing.passed-g.growing.aged > burst
 	// The first period began before the requests came, and one that is far longer than a review's is a stall.
 	if g.growing.add(last); g.late.reviews == 1 || g.growing.aged < 0 || passed > timing.Turn/4 {
 		g.growing = stretch{}
 	}
 	// If clients ask for no more than they did, a fault has taken the time, and it will pass.
 	steady := g.late.passed < timing.Recovery && float64(g.late.spent) < 1.25*g.usual*float64(g.late.passed-g.late.aged+reviewGap)
-	return age >= tooLong && g.growing.reviews >= growingReviews && last.aged > 0 && g.growing.passed-g.growing.aged > burst && g.growing.work() >= leastWork && !steady
+	return age >= tooLong && g.growing.reviews >= growingReviews && last.aged > 0 && lasting && g.growing.work() >= leastWork && !steady
 }
 
 // begin takes what each tenant has lately used, and cuts the heaviest down to what can be served.
@@ -144,9 +148,10 @@ func (g *governor) give(now time.Time) {
 }
 
 // adjust compares what arrived with the budget that its senders knew then. To compare it with the present one would overshoot by all that lies unread.
-func (g *governor) adjust(now time.Time, last stretch) {
+// asked is how many times as many requests were within their budgets as were served.
+func (g *governor) adjust(now time.Time, last stretch, asked float64) {
 	weight := min(float64(last.passed)/float64(settle), 1)
-	load := last.excess()
+	load := last.excess() * asked
 	// A client hears of a new budget only with its next answer.
 	follow := lag + min(time.Duration(float64(Request)/g.fair), memory)
 	if g.age > standing/2 {

@@ -15,7 +15,9 @@ import (
 
 const (
 	// Request is about what the least request costs.
-	Request = 150 * time.Microsecond
+	Request = 80 * time.Microsecond
+	// Refusal is what one costs that is refused, among many.
+	Refusal = Request / 4
 
 	// memory is how long use takes to fade to 1/e.
 	memory = timing.Turn
@@ -26,6 +28,11 @@ const (
 	// heeded is how long a pace takes to reach a client, and to slow what arrives from it.
 	heeded     = timing.Retry / 2
 	longestGap = 2 * memory
+	// In an overload, ever lighter tenants are refused as requests lie unread for from shedFrom to shedAll. One that has been quiet never is.
+	shedFrom, shedAll = 3 * standing / 2, 7 * standing / 2
+	quiet             = float64(Request/4) / float64(memory)
+	// mostRefused requests for each that is served take about as long as that one does.
+	mostRefused = 6
 
 	// Processors are short once input waits for shortWait on average. They are taken to stay so for shortFor, since the budget itself ends the waits.
 	shortWait, shortFor = 500 * time.Microsecond, 10 * time.Second
@@ -113,17 +120,16 @@ type Verdict struct {
 	Gap time.Duration
 }
 
-// Admit charges for a request that has lain unread for some time, unless its payer has used up its budget.
+// Admit charges for a request that is late by some time, as if it had lain unread for so long, unless its payer has used up its budget.
 func (m *Meter) Admit(now time.Time, p Payer, cost, unread time.Duration) Verdict {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.review(now)
-	v := m.judge(now, p, cost, unread)
+	v, l := m.judge(now, p, cost, unread), &m.lanes[p.Kind]
 	if !v.Refused {
 		m.charge(now, p, cost, 1)
-		l := &m.lanes[p.Kind]
-		l.noteServed(now, unread, &l.tenants.get(p.Tenant).counted)
 	}
+	l.noteRead(now, unread, v.Refused, &l.tenants.get(p.Tenant).counted)
 	return v
 }
 
@@ -134,13 +140,11 @@ func (m *Meter) Judge(now time.Time, p Payer) Verdict {
 	return m.judge(now, p, Request, 0)
 }
 
-// Charge adds work that an admitted request has turned out to need. If it waited for a processor first, that counts as if it had lain unread.
-func (m *Meter) Charge(now time.Time, p Payer, cost, waited time.Duration) {
+// Charge adds work that an admitted request has turned out to need.
+func (m *Meter) Charge(now time.Time, p Payer, cost time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.charge(now, p, cost, 0)
-	l := &m.lanes[p.Kind]
-	l.waited, l.worked = l.waited+waited, l.worked+1
 }
 
 // NoteWrite says that a tenant has made a change, which another's flood could delay.
@@ -218,9 +222,12 @@ func (m *Meter) judge(now time.Time, p Payer, cost, unread time.Duration) Verdic
 	each := (token.use + cores(cost)) / (token.requests + 1)
 	gap := time.Duration(each / budget * max(over*over, 1) * float64(memory)) // several clients may each keep to the pace
 	// Clients that heed no pace must not turn all the controller's work into refusals. Their connections are paused for what they waste.
-	refused := over > 1.2 && (budget < l.budget() || l.refused <= l.served)
-	if refused {
-		l.refused++
+	mayRefuse := l.refused <= mostRefused*l.served
+	refused := over > 1.2 && (budget < l.budget() || mayRefuse)
+	// A budget takes a while to follow the load, and says little of tenants that send a request a second. This bounds the delay meanwhile.
+	if room := 1 - float64(unread-shedFrom)/float64(shedAll-shedFrom); l.fair > 0 && !refused && mayRefuse && over > 1.2*room && over > 0 && tenant.use > quiet {
+		refused = true
+		l.shed++
 	}
 	return Verdict{Refused: refused, Gap: min(gap, longestGap)}
 }

@@ -97,7 +97,8 @@ func (s routes) listGroups(ctx context.Context, in *struct {
 				break
 			}
 		}
-		return frame.Page(c, st, groups, func(g *model.Group) client.Group { return describeGroup(c, st, g) }), c.Continues(st, &in.Paged)
+		peers := view.NewNames(st.PeerName)
+		return frame.Page(c, st, groups, func(g *model.Group) client.Group { return describeGroup(c, st, g, &peers) }), c.Continues(st, &in.Paged)
 	})
 }
 
@@ -110,7 +111,7 @@ func (s routes) getGroup(ctx context.Context, in *struct {
 		if g == nil {
 			return client.Group{}, frame.Missing("group", string(in.Group))
 		}
-		return describeGroup(c, st, g), nil
+		return describeGroup(c, st, g, new(view.NewNames(st.PeerName))), nil
 	})
 	return &view.Tagged[client.Group]{ETag: out.Body.ETag, Body: out.Body}, err
 }
@@ -131,13 +132,13 @@ func (s routes) listMembers(ctx context.Context, in *struct {
 }
 
 // describeGroup returns what is valid until the caller's answer is written.
-func describeGroup(c *frame.Caller, st *store.View, g *model.Group) client.Group {
+func describeGroup(c *frame.Caller, st *store.View, g *model.Group, peers *view.Names) client.Group {
 	out := client.Group{
 		ID: client.GroupID(g.ID.String()), Name: g.Name, Description: g.Description,
-		Rules: c.Rules.Take(len(g.Rules)), Members: st.MemberCount(g.Tenant, g.ID), ETag: view.ETag(g.Version),
+		Rules: c.LendRules(len(g.Rules)), Members: st.MemberCount(g.Tenant, g.ID), ETag: view.ETag(g.Version),
 	}
 	for i, r := range g.Rules {
-		out.Rules[i] = view.Rule(st, g, r)
+		out.Rules[i] = view.NamedRule(st, g, r, peers.Of(g.Tenant, r.Peer))
 	}
 	out.RuleSets = describeRuleSets(st.Calendar(), g, out.Rules)
 	return out

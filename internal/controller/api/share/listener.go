@@ -120,14 +120,14 @@ func (c *Conn) Keep() {
 // It returns how long that took, but for the wait behind the holder's own connections.
 func (c *Conn) InTurn(turns *Turns, work func()) (time.Duration, error) {
 	who, _ := c.Owner()
-	p := turns.take(c.open, who, math.MaxInt64)
-	if p == nil {
+	end, behindOthers := turns.take(c.open, who, math.MaxInt64)
+	if end == nil {
 		return 0, net.ErrClosed
 	}
-	defer p.end()
+	defer end()
 	began := time.Now()
 	work()
-	return p.behindOthers + time.Since(began), nil
+	return behindOthers + time.Since(began), nil
 }
 
 // AfterClose has a function called once the connection is closed, by whomever.

@@ -3,6 +3,7 @@ package share
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -69,8 +70,51 @@ func TestATurnWaitsBehindFewOfAFlood(t *testing.T) {
 		}
 		stop()
 		all.Wait()
-		if len(turns.all)+len(turns.tenants)+len(turns.tokens)+turns.Waiting() != 0 {
+		if turns.free != 4 || len(turns.tenants)+turns.round.Len()+turns.Waiting() != 0 {
 			t.Errorf("%+v is left", turns)
+		}
+	})
+}
+
+func TestATenantHasEveryTurnButTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, held := NewTurns(8), 0
+		for turns.Take(t.Context(), Holder{1, uint64(held)}, time.Second) != nil {
+			held++
+		}
+		began := time.Now()
+		if end := turns.Take(t.Context(), Holder{2, 1}, time.Second); held != 7 || end == nil || time.Since(began) > 0 {
+			t.Errorf("one tenant had %d turns, and another waited %v", held, time.Since(began))
+		}
+	})
+}
+
+func TestNoTurnIsLostOrDoubledByRequestsThatGiveUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(3)
+		var all sync.WaitGroup
+		var working, served atomic.Int32
+		for seed := range uint64(200) {
+			all.Go(func() {
+				rng := rand.New(rand.NewPCG(seed, 1))
+				span := func(most int) time.Duration { return time.Duration(1+rng.IntN(most)) * time.Millisecond }
+				for range 20 {
+					ctx, cancel := context.WithTimeout(t.Context(), span(200))
+					if end := turns.Take(ctx, Holder{id.Tenant(rng.IntN(6)), rng.Uint64N(3)}, span(100)); end != nil {
+						if served.Add(1); working.Add(1) > 3 {
+							t.Errorf("seed %d had a fourth turn", seed)
+						}
+						time.Sleep(span(2))
+						working.Add(-1)
+						end()
+					}
+					cancel()
+				}
+			})
+		}
+		all.Wait()
+		if served.Load() < 1000 || served.Load() == 4000 || turns.free != 3 || len(turns.tenants)+turns.round.Len()+turns.Waiting() != 0 {
+			t.Errorf("%d were served, and %+v is left", served.Load(), turns)
 		}
 	})
 }

@@ -1,7 +1,9 @@
 package share
 
 import (
+	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,180 +12,198 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/slim"
 )
 
-// Turns lets a few requests work at once, and half of those be one tenant's. A request passes three
-// queues, each in order of arrival: its token's, its tenant's and the common one. So it waits behind
-// only a few of each other token's, or tenant's, however many they send.
+// Turns lets a few requests work at once. Those that wait are served in rounds, by tenant and then by token, so a request waits
+// behind one of each other's at most, however many they send. Work cannot be interrupted, so the last free turn is for a tenant that has none.
 type Turns struct {
-	all     chan struct{}
 	waiting atomic.Int64
-	passes  atomic.Int64 // that are free
-	endPass func()
 	// spareLines are empty. Their clocks keep old readings, since only differences count.
-	spareLines sync.Pool
+	spareLines, spareWaiters sync.Pool
 
 	mu      sync.Mutex
-	tenants map[id.Tenant]*line
-	tokens  map[Holder]*line
+	free    int
+	tenants map[id.Tenant]*line // that have a turn, or wait for one
+	round   list.List           // of the lines that wait
 
-	mostTenants, mostTokens int
+	mostTenants int
 }
 
+// A line is one tenant's.
 type line struct {
-	slots chan struct{}
-	users int
+	tenant id.Tenant
+	place  *list.Element // in the round, or nil
+	// tokens has the queues of those that wait, the next first.
+	tokens []*queue
+	end    func()
 
-	// A tenant's line has a clock, which runs while any of its requests has a turn.
+	// Its clock runs while any of its requests has a turn.
 	working  int
 	worked   time.Duration // as of workedAt
 	workedAt time.Time
 }
 
+// A queue is one token's waiters, oldest first.
+type queue struct {
+	token   uint64
+	waiters list.List
+}
+
+type waiter struct {
+	granted chan struct{}
+	overdue *time.Timer
+	queue   *queue
+	place   *list.Element // nil once it has its turn
+}
+
 // NewTurns returns n turns, at least two.
 func NewTurns(n int) *Turns {
-	t := &Turns{all: make(chan struct{}, n), tenants: map[id.Tenant]*line{}, tokens: map[Holder]*line{}}
-	t.spareLines.New = func() any { return &line{slots: make(chan struct{}, n/2)} }
-	return t
-}
-
-// LetPass allows n requests besides to work with no turn. A turn that is handed to a waiter stands unused until that one
-// runs, so with turns alone a busy process would serve only a few requests for each round of its run queue.
-func (t *Turns) LetPass(n int) {
-	t.passes.Store(int64(n))
-	t.endPass = func() { t.passes.Add(1) }
-}
-
-// Pass is Take without a wait. It returns nil if as many are passing as may.
-func (t *Turns) Pass() (end func()) {
-	if t.passes.Add(-1) < 0 {
-		t.passes.Add(1)
-		return nil
+	t := &Turns{free: n, tenants: map[id.Tenant]*line{}}
+	t.spareLines.New = func() any {
+		l := new(line)
+		l.end = func() { t.end(l) }
+		return l
 	}
-	return t.endPass
+	t.spareWaiters.New = func() any { return &waiter{granted: make(chan struct{}, 1), overdue: time.NewTimer(time.Hour)} }
+	return t
 }
 
 // Take waits for a turn, and returns the function that ends it. It returns nil if ctx ends first, or if it stands
 // behind its own tenant's requests while those have turns for longer than patience. Other tenants' never cost it its turn.
 func (t *Turns) Take(ctx context.Context, who Holder, patience time.Duration) (end func()) {
-	if p := t.take(ctx, who, patience); p != nil {
-		return p.end
-	}
-	return nil
+	end, _ = t.take(ctx, who, patience)
+	return end
 }
 
-func (t *Turns) take(ctx context.Context, who Holder, patience time.Duration) *place {
+// take also returns for how long it waited while its tenant had no turn.
+func (t *Turns) take(ctx context.Context, who Holder, patience time.Duration) (end func(), behindOthers time.Duration) {
+	began := time.Now()
 	t.mu.Lock()
-	p := &place{turns: t, who: who, token: join(t, t.tokens, who), tenant: join(t, t.tenants, who.Tenant)}
+	l := t.tenants[who.Tenant]
+	if l == nil {
+		l = t.spareLines.Get().(*line)
+		l.tenant, t.tenants[who.Tenant] = who.Tenant, l
+	}
+	if t.hasTurnFor(l) { // so nobody waits who could have had it
+		t.free--
+		l.clock(began, 1)
+		t.mu.Unlock()
+		return l.end, 0
+	}
+	w, came := t.enqueue(l, who.Token), l.clock(began, 0)
 	t.mu.Unlock()
-	if !p.passFree() && !p.wait(ctx, patience) {
-		p.quit()
-		return nil
-	}
-	t.clock(p.tenant, 1)
-	return p
-}
-
-func (p *place) end() {
-	p.turns.clock(p.tenant, -1)
-	p.quit()
-}
-
-// A place is one request's in the three queues.
-type place struct {
-	turns         *Turns
-	who           Holder
-	token, tenant *line
-	passed        int
-	// behindOthers is how long it stood in the common queue.
-	behindOthers time.Duration
-}
-
-func (p *place) queues() []chan struct{} {
-	return []chan struct{}{p.token.slots, p.tenant.slots, p.turns.all}
-}
-
-// passFree reports whether all the queues had room. They mostly do, and the request then needs no timer.
-func (p *place) passFree() bool {
-	for _, q := range p.queues() {
+	defer t.spareWaiters.Put(w)
+	defer w.overdue.Stop()
+	for behindOwn := time.Duration(0); ; {
+		w.overdue.Reset(patience - behindOwn)
 		select {
-		case q <- struct{}{}:
-			p.passed++
-		default:
-			return false
-		}
-	}
-	return true
-}
-
-func (p *place) wait(ctx context.Context, patience time.Duration) (hasTurn bool) {
-	t, queues := p.turns, p.queues()
-	t.waiting.Add(1)
-	defer t.waiting.Add(-1)
-	came, overdue := t.clock(p.tenant, 0), time.NewTimer(patience)
-	defer overdue.Stop()
-	for p.passed < len(queues) {
-		if queues[p.passed] == t.all {
-			overdue.Stop()
-			began := time.Now()
-			defer func() { p.behindOthers = time.Since(began) }()
-		}
-		select {
-		case queues[p.passed] <- struct{}{}:
-			p.passed++
-		case <-overdue.C:
-			left := patience - (t.clock(p.tenant, 0) - came)
-			if left <= patience/10 {
-				return false
-			}
-			overdue.Reset(left)
+		case <-w.granted:
+		case <-w.overdue.C:
 		case <-ctx.Done():
-			return false
+		}
+		now := time.Now()
+		t.mu.Lock()
+		behindOwn = l.clock(now, 0) - came
+		hasTurn, givesUp := w.place == nil, ctx.Err() != nil || patience-behindOwn <= patience/10
+		if !hasTurn && givesUp {
+			t.dequeue(l, w)
+			t.forgetIfIdle(l)
+		}
+		t.mu.Unlock()
+		if hasTurn {
+			select {
+			case <-w.granted: // It came as the wait ended, and the next to use w must not find it.
+			default:
+			}
+			return l.end, max(now.Sub(began)-behindOwn, 0)
+		}
+		if givesUp {
+			return nil, 0
 		}
 	}
-	return true
 }
 
-func (p *place) quit() {
-	for _, q := range p.queues()[:p.passed] {
-		<-q
+func (t *Turns) hasTurnFor(l *line) bool { return t.free > 1 || t.free == 1 && l.working == 0 }
+
+func (t *Turns) enqueue(l *line, token uint64) *waiter {
+	w := t.spareWaiters.Get().(*waiter)
+	w.queue = l.queueOf(token)
+	w.place = w.queue.waiters.PushBack(w)
+	if l.place == nil {
+		l.place = t.round.PushBack(l)
 	}
-	t := p.turns
+	t.waiting.Add(1)
+	return w
+}
+
+func (l *line) queueOf(token uint64) *queue {
+	for _, q := range l.tokens {
+		if q.token == token {
+			return q
+		}
+	}
+	l.tokens = append(l.tokens, &queue{token: token})
+	return l.tokens[len(l.tokens)-1]
+}
+
+func (t *Turns) dequeue(l *line, w *waiter) {
+	q := w.queue
+	if q.waiters.Remove(w.place); q.waiters.Len() == 0 {
+		l.tokens = slices.DeleteFunc(l.tokens, func(other *queue) bool { return other == q })
+	}
+	if len(l.tokens) == 0 {
+		t.round.Remove(l.place)
+		l.place = nil
+	}
+	w.queue, w.place = nil, nil
+	t.waiting.Add(-1)
+}
+
+func (t *Turns) end(l *line) {
+	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	leave(t, t.tokens, p.who)
-	leave(t, t.tenants, p.who.Tenant)
-	t.tenants, t.tokens = slim.Map(t.tenants, &t.mostTenants), slim.Map(t.tokens, &t.mostTokens)
+	t.free++
+	l.clock(now, -1)
+	t.forgetIfIdle(l)
+	for at := t.round.Front(); at != nil && t.free > 0; {
+		if next := at.Value.(*line); t.hasTurnFor(next) {
+			t.grant(next, now)
+			at = t.round.Front()
+		} else {
+			at = at.Next()
+		}
+	}
+}
+
+// grant gives a turn to a line's next waiter, and sends its token and its tenant to the back.
+func (t *Turns) grant(l *line, now time.Time) {
+	q := l.tokens[0]
+	l.tokens = append(slices.Delete(l.tokens, 0, 1), q)
+	t.round.MoveToBack(l.place)
+	w := q.waiters.Front().Value.(*waiter)
+	t.dequeue(l, w)
+	t.free--
+	l.clock(now, 1)
+	w.granted <- struct{}{}
+}
+
+func (t *Turns) forgetIfIdle(l *line) {
+	if l.working == 0 && l.place == nil {
+		delete(t.tenants, l.tenant)
+		t.tenants = slim.Map(t.tenants, &t.mostTenants)
+		t.spareLines.Put(l)
+	}
 }
 
 // clock reads a tenant's clock, and adds to the number of its requests that have a turn.
-func (t *Turns) clock(tenant *line, more int) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	if tenant.working > 0 {
-		tenant.worked += now.Sub(tenant.workedAt)
+func (l *line) clock(now time.Time, more int) time.Duration {
+	if passed := now.Sub(l.workedAt); passed > 0 {
+		if l.workedAt = now; l.working > 0 {
+			l.worked += passed
+		}
 	}
-	tenant.working, tenant.workedAt = tenant.working+more, now
-	return tenant.worked
+	l.working += more
+	return l.worked
 }
 
 // Waiting is how many requests wait for a turn.
 func (t *Turns) Waiting() int { return int(t.waiting.Load()) }
-
-func join[K comparable](t *Turns, lines map[K]*line, key K) *line {
-	l := lines[key]
-	if l == nil {
-		l = t.spareLines.Get().(*line)
-		lines[key] = l
-	}
-	l.users++
-	return l
-}
-
-func leave[K comparable](t *Turns, lines map[K]*line, key K) {
-	l := lines[key]
-	l.users--
-	if l.users == 0 {
-		delete(lines, key)
-		t.spareLines.Put(l)
-	}
-}

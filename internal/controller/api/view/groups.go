@@ -15,11 +15,16 @@ type Tagged[T any] struct {
 }
 
 func Rule(st *store.View, g *model.Group, r policy.Rule) client.Rule {
-	out := ruletext.DescribeNamed(r, st.PeerName(g.Tenant, r.Peer))
+	return NamedRule(st, g, r, st.PeerName(g.Tenant, r.Peer))
+}
+
+// NamedRule is Rule, given the name of its peer.
+func NamedRule(st *store.View, g *model.Group, r policy.Rule, peer string) client.Rule {
+	out := ruletext.DescribeNamed(r, peer)
 	out.ID = client.RuleID(model.RuleID(g.ID, r).String())
 	out.Expires = st.Calendar().Until(g.Expires(r)).Time()
 	if text := g.RuleDescription(r); text != "" {
-		out.Description = &text
+		out.Description = new(text)
 	}
 	return out
 }

@@ -2,6 +2,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -27,15 +29,20 @@ func FindVM(c *frame.Caller, st *store.View, ref client.VMID) (*model.VM, error)
 	return nil, frame.Missing("VM", string(ref))
 }
 
+// VMPage returns what is valid until the caller's answer is written.
 func VMPage(c *frame.Caller, st *store.View, p model.Page[*model.VM]) client.Page[client.VM] {
-	names := map[id.Group]string{}
-	groupName := func(t id.Tenant, g id.Group) string {
-		if names[g] == "" {
-			names[g] = st.GroupName(t, g)
-		}
-		return names[g]
-	}
-	return frame.Page(c, st, p, func(v *model.VM) client.VM { return describeVM(c, st, v, groupName) })
+	return pageOfVMs(c, st, p, func(v *model.VM) *model.VM { return v })
+}
+
+// PackedVMPage is VMPage for VMs that are still packed. It unpacks each into the same memory.
+func PackedVMPage(c *frame.Caller, st *store.View, p model.Page[model.PackedVM]) client.Page[client.VM] {
+	v := new(model.VM)
+	return pageOfVMs(c, st, p, func(packed model.PackedVM) *model.VM { return store.UnpackVM(packed, v) })
+}
+
+func pageOfVMs[S any](c *frame.Caller, st *store.View, p model.Page[S], open func(S) *model.VM) client.Page[client.VM] {
+	groups := NewNames(st.GroupName)
+	return frame.PageIn(c, st, c.LendVMs(len(p.Items)), p, func(item S) client.VM { return describeVM(c, st, open(item), groups.Of) })
 }
 
 func VM(c *frame.Caller, st *store.View, v *model.VM) client.VM {
@@ -61,6 +68,7 @@ func describeVM(c *frame.Caller, st *store.View, v *model.VM, groupName func(id.
 	if v.Floating != 0 {
 		out.FloatingAddress, out.FloatingPending = v.Floating.String(), st.Moving(st.FindFloating(v.Floating))
 	}
+	out.GroupNames = slices.Grow(out.GroupNames, len(v.Groups))
 	for i, g := range v.Groups {
 		out.Groups[i] = client.GroupID(g.String())
 		out.GroupNames = append(out.GroupNames, groupName(v.Tenant, g))

@@ -80,8 +80,10 @@ func (s routes) listVMs(ctx context.Context, in *struct {
 	}
 	zone, spreadGroup := fold.Text(in.Zone), fold.Text(in.SpreadGroup)
 	return frame.ShowVMs(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.VM], error) {
-		if len(labels) == 0 && in.State == "" && zone == "" && spreadGroup == "" {
-			return view.VMPage(c, st, in.Lists(st).VMs(c.Tenant, in.Last, in.Limit, nil)), c.Continues(st, &in.Paged)
+		if all := len(labels) == 0 && in.State == "" && zone == "" && spreadGroup == ""; all && in.Order == "" {
+			return view.PackedVMPage(c, st, st.PackedVMs(c.Tenant, in.Last, in.Limit)), c.Continues(st, &in.Paged)
+		} else if all {
+			return view.VMPage(c, st, st.Natural().VMs(c.Tenant, in.Last, in.Limit, nil)), c.Continues(st, &in.Paged)
 		}
 		keep := func(v *model.VM) bool {
 			if !labels.keeps(v) || zone != "" && zone != st.ZoneOf(v) || spreadGroup != "" && spreadGroup != v.Spread.Group {

@@ -44,6 +44,18 @@ func (s *View) VMs(owner id.Tenant, cursor string, limit int, keep func(*model.V
 	})
 }
 
+// PackedVMs is VMs for a caller that reads one at a time: see UnpackVM.
+func (s *View) PackedVMs(owner id.Tenant, cursor string, limit int) model.Page[model.PackedVM] {
+	t := s.TenantOrNone(owner)
+	return pageByName(s, t.VMNames(), &t.vmRenames, cursor, limit, func(_ string, key id.VM) (model.PackedVM, bool) {
+		packed := t.PackedVM(key)
+		return packed, packed != nil
+	})
+}
+
+// UnpackVM fills v with one of PackedVMs, and returns it.
+func UnpackVM(packed model.PackedVM, v *model.VM) *model.VM { return unpackVM(packed, v) }
+
 // CheckConsole says why a token cannot have a VM's console, be it to open a session or to go on with one.
 func (s *View) CheckConsole(t *model.Token, tenant id.Tenant, target id.VM) *model.Error {
 	if err := s.CheckNotSuspended(t); err != nil {
