@@ -233,13 +233,18 @@ func Lookup[T any](b *Builder, m *ebpf.Map, missing func(), keys ...any) *T {
 	return pointed[T](b)
 }
 
-// LongKey is a key of over eight bytes, which a variable has.
-type LongKey struct{ In any }
+// LongKey is a key of two words.
+type LongKey [2]any
 
 // lookup searches the map in R1. On a little-endian machine, one word serves for keys of four bytes and of eight.
 func (b *Builder) lookup(key any, missing func()) {
 	if long, is := key.(LongKey); is {
-		b.eval(Address(long.In), asm.R2)
+		at := b.fn.stack - 16 // Linux 6.1 takes no key from the scratch area.
+		for i, word := range long {
+			b.eval(word, asm.R2, asm.R3, asm.R4, asm.R5)
+			b.emit(asm.StoreMem(asm.RFP, at+int16(8*i), asm.R2, asm.DWord))
+		}
+		b.emit(asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, int32(at)))
 	} else {
 		b.eval(key, asm.R2, asm.R3, asm.R4, asm.R5)
 		b.emit(asm.StoreMem(asm.RFP, mapKey, asm.R2, asm.DWord), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, mapKey))

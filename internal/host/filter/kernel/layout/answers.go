@@ -20,12 +20,6 @@ type Answer struct {
 // Digest is a domain.Digest, as the program compares it.
 type Digest [len(domain.Digest{}) / 4]uint32
 
-// AnswerKey is a flow.AnswerKey, likewise.
-type AnswerKey struct {
-	Addr   policy.Addr
-	Digest Digest
-}
-
 // Domain is the fact of a domain.
 type Domain struct {
 	Record

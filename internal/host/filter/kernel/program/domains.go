@@ -40,10 +40,8 @@ func (p *program) searchDomains(own *form, floor *uint64) {
 		p.If(ne(slot, 0), func() {
 			opened, service := p.opened(), p.Var(&q.service)
 			p.walkDomains(own, floor, service, service, func(d *layout.Digest) {
-				k := bpf.New[layout.AnswerKey](p.Builder)
-				p.Set(&k.Addr, &p.flow.to.addr)
-				bpf.Copy(p.Builder, &k.Digest, d)
-				p.If(lt(&bpf.Lookup[layout.Answer](p.Builder, p.maps.Answers, p.Continue, slot, bpf.LongKey{In: k}).Until, opened), p.Continue)
+				k := bpf.LongKey{or(&p.flow.to.addr, shl(&d[0], 32)), or(&d[1], shl(&d[2], 32))} // a flow.AnswerKey
+				p.If(lt(&bpf.Lookup[layout.Answer](p.Builder, p.maps.Answers, p.Continue, slot, k).Until, opened), p.Continue)
 			})
 		})
 	})
