@@ -55,7 +55,11 @@ func (s *Server) forward(ctx context.Context, q query) ([]byte, denial) {
 	allowed := func(resolver netip.Addr) bool {
 		reason := s.Network.MayQuery(q.asker.VM, policy.AddrFrom(resolver), q.proto, name)
 		if reason != 0 {
-			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "this VM may not ask the resolver "+resolver.String()+" for this name: "+reason.Causes())
+			cause := "this VM may not call the resolver " + resolver.String() + ": " + reason.Causes()
+			if reason.LacksRule() {
+				cause = "no rule allows this name, and " + cause
+			}
+			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, cause)
 		}
 		return reason == 0
 	}
