@@ -41,6 +41,7 @@ type Snapshot struct {
 	StoredBytes int64         `json:"stored_bytes" doc:"Its data, compressed, whether or not other snapshots share it. The quota counts this."`
 	SentBytes   int64         `json:"sent_bytes" doc:"The part of that which the VM's previous snapshot did not have."`
 	Created     time.Time     `json:"created" doc:"When it was asked for."`
+	Scheduled   bool          `json:"scheduled,omitempty" doc:"Its VM's schedule has taken it, and prunes it in time."`
 }
 
 // SnapshotSpec describes a new snapshot.

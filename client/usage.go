@@ -35,6 +35,7 @@ type VMUsage struct {
 	CPUHours             float64 `json:"cpu_hours" doc:"Its CPUs, times the hours for which it ran."`
 	MemoryGiBHours       float64 `json:"memory_gib_hours" doc:"While it ran."`
 	DiskGiBHours         float64 `json:"disk_gib_hours" doc:"By its disk's size, whether or not it ran."`
+	SnapshotGiBHours     float64 `json:"snapshot_gib_hours" doc:"By the stored size of each of its snapshots that is ready, also once the VM is deleted."`
 	AddressHours         float64 `json:"address_hours" doc:"Of its private address, and so the hours for which it existed."`
 	FloatingAddressHours float64 `json:"floating_address_hours"`
 	UnknownHours         float64 `json:"unknown_hours,omitempty" doc:"The time for which its host has not said whether it ran. That has no CPU or memory hours until the host does."`

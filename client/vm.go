@@ -69,6 +69,8 @@ type VM struct {
 	HostName        string            `json:"host_name,omitempty" doc:"Shown to operators only."`
 	Created         time.Time         `json:"created"`
 	ETag            string            `json:"etag" doc:"For If-Match on this VM's routes."`
+
+	SnapshotSchedule *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 }
 
 // VMSpec describes a new VM. Every field has a default.
@@ -87,6 +89,7 @@ type VMSpec struct {
 	SpreadGroup  string            `json:"spread_group,omitempty" doc:"A name of your choice. VMs that have the same one never share a host."`
 	SpreadOver   SpreadOver        `json:"spread_over,omitempty" enum:"hosts,zones" doc:"With zones, they never share a zone either. Absent means hosts. All the VMs of a group must say the same."`
 	Host         HostID            `json:"host,omitempty" doc:"Operators only: where to place it."`
+	Safeguards
 }
 
 // VMPatch alters the fields that are set.
@@ -101,6 +104,7 @@ type VMPatch struct {
 	DiskMiB      int                `json:"disk_mib,omitempty" doc:"A disk only grows. That needs no restart."`
 	RequiredZone *string            `json:"required_zone,omitempty" doc:"Keeps it in this zone, where it must be already. The empty name frees it."`
 	Spread       *Spread            `json:"spread,omitempty" doc:"Replaces its spread group. That moves nothing, so its host must suit the new one. The empty object leaves the group."`
+	Safeguards
 }
 
 // VMFilter narrows a list of VMs. The zero value keeps them all.

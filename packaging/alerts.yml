@@ -112,6 +112,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Hosts that cannot read or cannot write the snapshot repository: {{ $value }}. `palisade snapshot-repository show` says why."
+      - alert: PalisadeSnapshotsLate
+        expr: sum(palisade_snapshot_schedules{state=~"late|failing"} and on (instance) palisade_is_leader == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "VMs whose scheduled snapshots are failing or late: {{ $value }}. `palisade status` names them, and says why."
       - alert: PalisadeAPICertificateEnding
         expr: max(palisade_api_certificate_ending and on (instance) palisade_is_leader == 1) > 0
         for: 5m

@@ -45,6 +45,9 @@ type vm struct {
 	Zone        types.String `tfsdk:"zone"`
 	SpreadGroup types.String `tfsdk:"spread_group"`
 	SpreadOver  types.String `tfsdk:"spread_over"`
+
+	SnapshotEvery types.String `tfsdk:"snapshot_every"`
+	SnapshotKeep  types.Int64  `tfsdk:"snapshot_keep"`
 }
 
 func (*vm) schema() schema.Schema {
@@ -86,6 +89,9 @@ func (*vm) schema() schema.Schema {
 			"zone":         schema.StringAttribute{Optional: true, Description: "The zone that it must be in. One that it is not in replaces the VM, and its disk."},
 			"spread_group": schema.StringAttribute{Optional: true, Description: "VMs that have the same one never share a host. A change moves nothing, and is refused unless the VM's host suits it."},
 			"spread_over":  schema.StringAttribute{Optional: true, Description: "What the VMs of the spread group never share: hosts, which is the default, or zones."},
+
+			"snapshot_every": schema.StringAttribute{Optional: true, Description: "How often to take a snapshot of its disk, such as 1h. Those outlive the VM, and no destroy deletes them."},
+			"snapshot_keep":  schema.Int64Attribute{Optional: true, Description: "How many of those to keep. Default: 24."},
 		},
 	}
 }
@@ -117,6 +123,7 @@ func (v *vm) spec() *client.VMSpec {
 		Name: v.Name.ValueString(), Groups: v.groups(), CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: textsByKey(v.Labels),
 		Image: client.ImageID(v.Image.ValueString()), DiskMiB: int(v.DiskMiB.ValueInt64()), SSHKeys: seed.SSHKeys, UserData: seed.UserData,
 		FromSnapshot: client.SnapshotID(v.Snapshot.ValueString()), Zone: v.Zone.ValueString(), SpreadGroup: v.spread().Group, SpreadOver: v.spread().Over,
+		Safeguards: v.safeguards(new(vm)),
 	}
 }
 

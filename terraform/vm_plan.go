@@ -29,7 +29,7 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	if len(v.labels()) < len(textsByKey(v.Labels)) {
 		return errors.New("two labels have the same key, but for spaces around it: give it once")
 	}
-	if err := v.checkPlacement(); err != nil {
+	if err := cmp.Or(v.checkPlacement(), v.checkSafeguards()); err != nil {
 		return err
 	}
 	if err := p.vmNames.give(cmp.Or(was, &vm{}).Name, v.Name); err != nil {
@@ -164,6 +164,7 @@ func (v *vm) knownSpec(ctx context.Context, p *planning) *client.VMSpec {
 	spec.DiskMiB = int(size.ValueInt64())
 	if v.sourceUnknown() {
 		spec.DiskMiB = 0
+		spec.SnapshotEverySeconds, spec.SnapshotKeep = nil, nil
 	}
 	spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) })
 	if v.Groups.IsUnknown() || slices.ContainsFunc(v.Groups.Elements(), attr.Value.IsUnknown) {

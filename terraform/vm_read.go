@@ -28,6 +28,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	v.Stopped, v.State = types.BoolValue(held.Stopped), types.StringValue(string(held.State))
 	v.ResizePending, v.DiskLost = trueOrNull(held.ResizePending), trueOrNull(held.DiskLost)
 	warnOfState(c, held)
+	v.readSafeguards(c, held)
 	v.Image, v.Zone = foldedText(v.Image, string(held.Image)), foldedText(v.Zone, held.Zone)
 	v.Snapshot = foldedText(v.Snapshot, string(held.FromSnapshot))
 	if !held.ZoneRequired {

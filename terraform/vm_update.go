@@ -57,7 +57,7 @@ func (v *vm) update(ctx context.Context, c *call, was *vm) error {
 }
 
 func (v *vm) patch(was *vm) client.VMPatch {
-	patch := client.VMPatch{SetLabels: map[string]string{}}
+	patch := client.VMPatch{SetLabels: map[string]string{}, Safeguards: v.safeguards(was)}
 	if !v.Name.Equal(was.Name) && !v.Name.IsUnknown() {
 		patch.Name = v.Name.ValueStringPointer()
 	}

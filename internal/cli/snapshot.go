@@ -55,6 +55,9 @@ func snapshotCommand() *cobra.Command {
 const snapshotHeader = "NAME ID STATE VM CREATED DISK STORED SENT PROBLEM"
 
 func snapshotRow(s client.Snapshot) []any {
+	if s.Scheduled {
+		s.State += ",scheduled"
+	}
 	return []any{s.Name, s.ID, s.State, s.VMName, s.Created, diskSize(s.SizeMiB), units.BytesSize(float64(s.StoredBytes)), units.BytesSize(float64(s.SentBytes)), s.Problem}
 }
 

@@ -120,7 +120,7 @@ func describeUsage(t Table, report *client.UsagePage) {
 }
 
 func (s *Session) printUsageTable(report *client.UsagePage, items iter.Seq2[client.VMUsage, error]) error {
-	const header = "TENANT NAME ID CPU-H MEMORY-GIB-H DISK-GIB-H ADDRESS-H FLOATING-H SENT RECEIVED SENT-OUTSIDE RECEIVED-OUTSIDE NOTE"
+	const header = "TENANT NAME ID CPU-H MEMORY-GIB-H DISK-GIB-H SNAPSHOT-GIB-H ADDRESS-H FLOATING-H SENT RECEIVED SENT-OUTSIDE RECEIVED-OUTSIDE NOTE"
 	hours := func(h float64) string { return strconv.FormatFloat(h, 'f', 3, 64) }
 	size := func(n uint64) string { return units.BytesSize(float64(n)) }
 	err := printLong(s, items, header, func(t Table, u client.VMUsage) int {
@@ -131,7 +131,7 @@ func (s *Session) printUsageTable(report *client.UsagePage, items iter.Seq2[clie
 		if u.BytesIncomplete {
 			notes = append(notes, "bytes-incomplete")
 		}
-		t.Row(cmp.Or(u.TenantName, string(u.Tenant)), u.Name, u.VM, hours(u.CPUHours), hours(u.MemoryGiBHours), hours(u.DiskGiBHours), hours(u.AddressHours),
+		t.Row(cmp.Or(u.TenantName, string(u.Tenant)), u.Name, u.VM, hours(u.CPUHours), hours(u.MemoryGiBHours), hours(u.DiskGiBHours), hours(u.SnapshotGiBHours), hours(u.AddressHours),
 			hours(u.FloatingAddressHours), size(u.SentBytes), size(u.ReceivedBytes), size(u.SentOutsideBytes), size(u.ReceivedOutsideBytes), strings.Join(notes, ","))
 		return 1
 	})
@@ -158,7 +158,7 @@ func (s *Session) printUsageJSON(report *client.UsagePage, items iter.Seq2[clien
 // printUsageCSV repeats the period and the length of its gaps in each line, so that the file says all by itself.
 func (s *Session) printUsageCSV(report *client.UsagePage, items iter.Seq2[client.VMUsage, error]) error {
 	const header = "tenant tenant_name vm name cpu_hours memory_gib_hours disk_gib_hours address_hours floating_address_hours " +
-		"sent_bytes received_bytes sent_outside_bytes received_outside_bytes bytes_incomplete from to gap_hours unknown_hours"
+		"sent_bytes received_bytes sent_outside_bytes received_outside_bytes bytes_incomplete from to gap_hours unknown_hours snapshot_gib_hours"
 	hours := func(h float64) string { return strconv.FormatFloat(h, 'f', 6, 64) }
 	size := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	var gaps time.Duration
@@ -177,7 +177,7 @@ func (s *Session) printUsageCSV(report *client.UsagePage, items iter.Seq2[client
 			string(u.Tenant), textCell(u.TenantName), string(u.VM), textCell(u.Name),
 			hours(u.CPUHours), hours(u.MemoryGiBHours), hours(u.DiskGiBHours), hours(u.AddressHours), hours(u.FloatingAddressHours),
 			size(u.SentBytes), size(u.ReceivedBytes), size(u.SentOutsideBytes), size(u.ReceivedOutsideBytes), strconv.FormatBool(u.BytesIncomplete),
-			report.From.Format(time.RFC3339), report.To.Format(time.RFC3339), hours(gaps.Hours()), hours(u.UnknownHours),
+			report.From.Format(time.RFC3339), report.To.Format(time.RFC3339), hours(gaps.Hours()), hours(u.UnknownHours), hours(u.SnapshotGiBHours),
 		})
 	}
 	out.Flush()

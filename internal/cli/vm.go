@@ -54,7 +54,11 @@ func vmCreate() *cobra.Command {
 	var groups, keyFiles []string
 	var userDataFile string
 	var labels labels
+	var safeguards func() (client.Safeguards, error)
 	cmd := editCommand("create NAME...", "Create VMs, and wait until they run", func(s *Session, names []string) (_ []client.Edit, err error) {
+		if spec.Safeguards, err = safeguards(); err != nil {
+			return nil, err
+		}
 		if err := s.checkSize(); err != nil {
 			return nil, err
 		}
@@ -101,6 +105,7 @@ func vmCreate() *cobra.Command {
 	f.StringVar(&spec.SpreadGroup, "spread-group", "", "a `name` of your choice; VMs that have the same one never share a host")
 	f.StringVar((*string)(&spec.SpreadOver), "spread-over", "", spreadOverUsage)
 	f.StringVar((*string)(&spec.Host), "host", "", "the host to place it on (operators only)")
+	safeguards = safeguardFlags(cmd)
 	return cmd
 }
 
@@ -130,7 +135,11 @@ func vmUpdate() *cobra.Command {
 	var spread client.Spread
 	var groups []string
 	var labels labels
-	cmd := editCommand("update VM", "Change a VM's name, labels, groups or size", func(s *Session, args []string) (_ []client.Edit, err error) {
+	var safeguards func() (client.Safeguards, error)
+	cmd := editCommand("update VM", "Change a VM's name, labels, groups, size or backups", func(s *Session, args []string) (_ []client.Edit, err error) {
+		if patch.Safeguards, err = safeguards(); err != nil {
+			return nil, err
+		}
 		if patch.SetLabels, err = labels.values(); err != nil {
 			return nil, err
 		}
@@ -159,7 +168,8 @@ func vmUpdate() *cobra.Command {
 	f.StringVar(&zone, "zone", "", `the zone that it is in, to keep it there ("" to let it be moved to any)`)
 	f.StringVar(&spread.Group, "spread-group", "", `a spread group that its present host suits ("" for none)`)
 	f.StringVar((*string)(&spread.Over), "spread-over", "", spreadOverUsage)
-	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk", "zone", "spread-group")
+	safeguards = safeguardFlags(cmd)
+	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk", "zone", "spread-group", "snapshot-every", "keep")
 	return cmd
 }
 
@@ -183,6 +193,9 @@ func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
 		}
 		if v.Rescue != nil {
 			v.State += ",rescue"
+		}
+		if s := v.SnapshotSchedule; s != nil && (s.Late || s.Failing) {
+			v.State += ",snapshots-late"
 		}
 		if v.AtFlowLimit {
 			v.State += ",at-flow-limit"
@@ -228,6 +241,7 @@ func vmShow() *cobra.Command {
 			if v.Image != "" || v.FromSnapshot != "" {
 				t.Row("disk", diskSize(v.DiskMiB))
 			}
+			drawSafeguards(t, v)
 			if v.Rescue != nil {
 				t.Row("rescue image", v.Rescue.Image)
 				t.Row("rescue disk", diskSize(v.Rescue.DiskMiB))

@@ -247,7 +247,7 @@ func (c *controller) run(ctx context.Context) error {
 		stop()
 		return nil
 	})
-	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.choreLoop, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.choreLoop, c.scheduleLoop, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity, c.compareStates, c.deleteOlderLog} {

@@ -38,3 +38,21 @@ func (c *controller) choreLoop(ctx context.Context) {
 		}
 	}
 }
+
+// scheduleLoop has the leader give VMs' schedules their turns. A backlog takes a small share of the applier's time.
+func (c *controller) scheduleLoop(ctx context.Context) {
+	const pace = apply.SchedulesAtOnce * time.Second / 2000
+	for wait := time.Second; pause.For(ctx, wait) == nil; {
+		due := 0
+		if c.leadership.Load().leader == c.Node.ID {
+			c.Peek(func(s *store.View) { due = len(s.SchedulesToRun(c.Present().Time, apply.SchedulesAtOnce+1)) })
+		}
+		wait = time.Second
+		if due > 0 {
+			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{}}) // The next turn tries again.
+		}
+		if due > apply.SchedulesAtOnce {
+			wait = pace
+		}
+	}
+}

@@ -106,7 +106,7 @@ var shownKinds = []shownKind{
 			return []any{i.Name, served.Values()}
 		},
 		func(s *store.View) []*model.Image { return s.AllImages() }, func(i *model.Image) any { return i.Name }),
-	kindOf("snapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect Damaged Writing",
+	kindOf("snapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect Damaged Writing Scheduled",
 		func(_ *store.View, s *model.DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
 		func(s *store.View) []*model.DiskSnapshot { return s.AllSnapshots() }, func(s *model.DiskSnapshot) any { return s.ID }),
 	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *store.View, r *model.Repository) any { return r.Values() },
@@ -132,7 +132,7 @@ var shownKinds = []shownKind{
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	noEffects := []string{
-		"settings", "disks", "chores", "retired secrets", "followers", "awaited records", "operations", "debts",
+		"settings", "disks", "chores", "schedules", "retired secrets", "followers", "awaited records", "operations", "debts",
 		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "ForgottenFailure",
 	}
 	settings := each(fingerprint.Fields(reflect.TypeFor[model.Settings]()), func(f fingerprint.Field) string { return f.Name })

@@ -108,7 +108,7 @@ func (c contents) differences(other contents) (paths []string) {
 var pastFields = strings.Fields(`
 	Disk.Tenant Disk.VM leftDisk.tenant leftDisk.vm Disk.Handover Note.Disk Note.Host Noting.Synced Noting.Failed Verdict.To Host.Drained Release.Tenant Failure.VM Ask.Staged
 	Disk.Snapshot VM.Snapshot Verdict.On Scope.Groups Token.Parent descent.maker leavingNAT.Host vacatedNAT.Host
-	DiskSnapshot.Tenant DiskSnapshot.VM DiskSnapshot.Disk DiskSnapshot.Groups DiskSnapshot.Parent DiskSnapshot.Series
+	DiskSnapshot.Tenant diskSnapshots.readyMiB DiskSnapshot.VM DiskSnapshot.Disk DiskSnapshot.Groups DiskSnapshot.Parent DiskSnapshot.Series
 	Chore.VM KeptName.Tenant Series.Tenant Series.First SnapshotJob.ID
 	tenancy.awaited tenancy.followers Awaited.Tenants Host.tenants Seat.Host Machine.Host StoredOperation.Tenant operations.debts operations.failed operations.openCount
 	ConditionKey.Tenant ConditionKey.VM Debt.Tenant Debt.VM DebtKey.Tenant DebtKey.VM

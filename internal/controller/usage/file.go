@@ -33,7 +33,8 @@ type format string
 
 const (
 	format1 format = "palisade usage 1" // of release 0.4.0, whose spans have no evidence
-	format2 format = "palisade usage 2"
+	format2 format = "palisade usage 2" // of release 0.5.0, whose spans hold no snapshots
+	format3 format = "palisade usage 3"
 )
 
 // handover is what the next sheet needs of this one.
@@ -49,10 +50,14 @@ type handover struct {
 
 // sum is that of an entry of the index. It differs between the formats, so that damage cannot pass one for the other.
 func (f format) sum(entry []byte) uint32 {
-	if f == format1 {
-		return crc32.ChecksumIEEE(entry)
+	switch sum := crc32.ChecksumIEEE(entry); f {
+	case format1:
+		return sum
+	case format2:
+		return ^sum
+	default:
+		return sum ^ 3
 	}
-	return ^crc32.ChecksumIEEE(entry)
 }
 
 type indexEntry struct {
@@ -92,7 +97,7 @@ func writeFile(to io.Writer, s sheet, gaps []Period, h handover, rows func(add f
 	if len(w.block) > 0 {
 		w.put(w.block)
 	}
-	_, _ = w.out.Write(append(binary.BigEndian.AppendUint32(w.index, w.next.Number), format2...))
+	_, _ = w.out.Write(append(binary.BigEndian.AppendUint32(w.index, w.next.Number), format3...))
 	return w.out.Flush()
 }
 
@@ -112,7 +117,7 @@ func (w *fileWriter) put(block []byte) {
 	_, _ = w.out.Write(w.packed)
 	w.next.Length, w.next.BlockSum = uint32(len(w.packed)), crc32.ChecksumIEEE(w.packed)
 	entry, _ := binary.Append(nil, binary.BigEndian, w.next) // It has a fixed size.
-	w.index = binary.BigEndian.AppendUint32(append(w.index, entry...), format2.sum(entry))
+	w.index = binary.BigEndian.AppendUint32(append(w.index, entry...), format3.sum(entry))
 	w.next.Offset += int64(len(w.packed))
 	w.next.Number++
 }
@@ -142,7 +147,7 @@ func readFile(s sheet, from *os.File) *file {
 	f.blocks = int(binary.BigEndian.Uint32(trailer))
 	f.indexAt = f.size - trailerSize - int64(f.blocks)*entrySize
 	f.format = format(trailer[4:])
-	f.require((f.format == format1 || f.format == format2) && f.blocks >= firstRowBlock)
+	f.require((f.format == format1 || f.format == format2 || f.format == format3) && f.blocks >= firstRowBlock)
 	return f
 }
 

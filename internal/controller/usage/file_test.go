@@ -21,8 +21,8 @@ func TestASheetOfRelease040OpensAndMerges(t *testing.T) {
 		page := must((&View{store: s, own: sheets, all: sheets, Through: 130}).Report(Query{Period: Period{100, 130}, Limit: 10}))
 		equal(t, "the gaps", page.Gaps, []Period{{100, 105}})
 		equal(t, "the totals", page.Totals, []Total{
-			{Asset: model.Asset{VM: 1, Tenant: 2}, TenantName: "acme", Name: "db", Seconds: [...]uint64{10, 2560, 600, 15, 10}, Traffic: vm.Traffic{1, 2, 3, 4}, Incomplete: true},
-			{Asset: model.Asset{VM: 2, Tenant: 2}, TenantName: "acme", Name: "web", Seconds: [...]uint64{15, 3840, 0, 15, 0}},
+			{Asset: model.Asset{VM: 1, Tenant: 2}, TenantName: "acme", Name: "db", Seconds: [len(model.Holds{})]uint64{10, 2560, 600, 15, 10}, Traffic: vm.Traffic{1, 2, 3, 4}, Incomplete: true},
+			{Asset: model.Asset{VM: 2, Tenant: 2}, TenantName: "acme", Name: "web", Seconds: [len(model.Holds{})]uint64{15, 3840, 0, 15, 0}},
 		})
 	}
 }

@@ -97,9 +97,9 @@ func TestVMsThatCameToAHostAfterTheBackupHaveTheirHours(t *testing.T) {
 		for _, answers := range []bool{false, true} {
 			totals, _ := w.usage(1, Query{Period: review})
 			equal(t, "the rows", len(totals), 2)
-			equal(t, "the one that moved", totals["db"].Seconds, [5]uint64{2 * 60, 512 * 60, 0, 60})
+			equal(t, "the one that moved", totals["db"].Seconds, [len(model.Holds{})]uint64{2 * 60, 512 * 60, 0, 60})
 			equal(t, "its unknown time", totals["db"].Unknown, 0)
-			equal(t, "the new one", totals["later"].Seconds, [5]uint64{2 * 60, 512 * 60, 10 * 60, 60})
+			equal(t, "the new one", totals["later"].Seconds, [len(model.Holds{})]uint64{2 * 60, 512 * 60, 10 * 60, 60})
 			equal(t, "its tenant", totals["later"].TenantName, "acme")
 			equal(t, "the other host's silence is named", slices.Equal(untold(), []Period{review}), !answers)
 			w.locked(func() { w.dead = 0 }) // It tells of the same runs.

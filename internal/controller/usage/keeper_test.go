@@ -56,11 +56,11 @@ func TestHoursFollowWhatIsHeld(t *testing.T) {
 			after(wait)
 			totals, gaps := w.usage(1, Query{Period: Period{began, began + 50}, TenantName: "acme"})
 			equal(t, "the gaps", len(gaps), 0)
-			equal(t, "db", totals["db"].Seconds, [...]uint64{2 * 20, 512 * 20, 0, 47, 32})
-			equal(t, "brief", totals["brief"].Seconds, [...]uint64{2 * 2, 512 * 2, 0, 2, 0})
-			equal(t, "the spare address", totals[""].Seconds, [...]uint64{0, 0, 0, 0, 13})
+			equal(t, "db", totals["db"].Seconds, [len(model.Holds{})]uint64{2 * 20, 512 * 20, 0, 47, 32})
+			equal(t, "brief", totals["brief"].Seconds, [len(model.Holds{})]uint64{2 * 2, 512 * 2, 0, 2, 0})
+			equal(t, "the spare address", totals[""].Seconds, [len(model.Holds{})]uint64{0, 0, 0, 0, 13})
 			totals, _ = w.usage(2, Query{Period: Period{began + 12, began + 37}, Tenant: w.tenant})
-			equal(t, "a part of db", totals["db"].Seconds, [...]uint64{2 * 5, 512 * 5, 0, 25, 21})
+			equal(t, "a part of db", totals["db"].Seconds, [len(model.Holds{})]uint64{2 * 5, 512 * 5, 0, 25, 21})
 			for _, other := range []Query{{Tenant: w.tenant - 1}, {Tenant: w.tenant + 1}, {TenantName: "rival"}} {
 				other.Period = Period{began, began + 50}
 				totals, _ = w.usage(0, other)

@@ -53,7 +53,7 @@ func (k *Keeper) borrow(ctx context.Context, in Period) recollection {
 func (c recollection) rows() (rows []row) {
 	for rest := c.Rows; len(rest) > 0; {
 		var r row
-		rest = r.parse(rest, c.From, format2)
+		rest = r.parse(rest, c.From, format3)
 		rows = append(rows, r)
 	}
 	return rows

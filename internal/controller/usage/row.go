@@ -179,8 +179,12 @@ func (r *row) parse(b []byte, base Second, written format) []byte {
 		if written != format1 {
 			s.evidence = evidence(number())
 		}
-		for i := range s.holds {
-			s.holds[i] = uint32(number())
+		held := s.holds[:]
+		if written != format3 {
+			held = held[:model.HeldSnapshotMiB]
+		}
+		for i := range held {
+			held[i] = uint32(number())
 		}
 		r.spans = append(r.spans, s)
 	}

@@ -1,6 +1,8 @@
 package apitest
 
 import (
+	"time"
+
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -16,4 +18,24 @@ func (b *Backend) ReportTaken(host string, snapshot client.SnapshotID) {
 	taken, _ := id.ParseSnapshot(string(snapshot))
 	status := vm.SnapshotStatus{SnapshotJob: vm.SnapshotJob{ID: taken, Task: vm.TakeSnapshot}, Stored: vm.Stored{Sum: [32]byte{1}, Bytes: 1}}
 	b.apply(&apply.Command{SnapshotReports: []model.SnapshotReport{{Host: h.ID, Status: status}}})
+}
+
+// MakeDisk has a VM's host say that it has made its disk.
+func (b *Backend) MakeDisk(v *client.VM) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	target, _ := id.ParseVM(string(v.ID))
+	made := b.state.FindVM(target)
+	for _, condition := range []vm.DiskCondition{vm.DiskReserved, vm.DiskPresent} {
+		status := vm.DiskStatus{ID: made.Disk, Condition: condition, Generation: 1, SizeMiB: 10}
+		b.apply(&apply.Command{DiskReports: []model.DiskReport{{Host: made.Host, Status: status}}})
+	}
+}
+
+// RunSchedules logs the next turn of the first schedule, with the time of that turn.
+func (b *Backend) RunSchedules() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.faults.ClockOffset = max(0, time.Until(b.state.AllSchedules()[0].Turn.Reading())+time.Millisecond)
+	b.apply(&apply.Command{RunSchedules: &apply.RunSchedules{}})
 }

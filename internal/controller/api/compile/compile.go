@@ -252,11 +252,13 @@ func compileVM(v *client.VMSpec) *change.CreateVM {
 		Name: v.Name, Size: model.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
 		Groups: view.GroupRefs(v.Groups), NoGroups: v.Groups != nil && len(v.Groups) == 0,
 		Image: string(v.Image), Snapshot: SnapshotRef(v.FromSnapshot), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData, Zone: v.Zone,
+		Safeguards: compileSafeguards(v.Safeguards),
 	}
 }
 
 func compileVMUpdate(u *client.UpdateVM) *change.UpdateVM {
 	out := &change.UpdateVM{VM: view.VMRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB, Zone: u.RequiredZone}
+	out.Safeguards = compileSafeguards(u.Safeguards)
 	if u.Groups != nil {
 		out.Groups = new(view.GroupRefs(*u.Groups))
 	}

@@ -116,42 +116,43 @@ func (e *encoder) appendChange(b []byte, v *client.Change) []byte {
 
 func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 	_ = struct {
-		ID              client.VMID
-		Tenant          client.TenantID
-		Name            string
-		State           client.VMState
-		Stopped         bool
-		DiskLost        bool
-		NotYetRun       bool
-		LastReport      client.VMState
-		HeardAgoMS      *int64
-		Reason          string
-		AtFlowLimit     bool
-		Address         string
-		FloatingAddress string
-		FloatingPending bool
-		Quarantines     []client.Quarantine
-		Suspended       bool
-		Groups          []client.GroupID
-		GroupNames      []string
-		CPUs            int
-		MemoryMiB       int
-		ResizePending   bool
-		DiskMiB         int
-		Limits          client.Limits
-		LimitsMark      string
-		Image           client.ImageID
-		Rescue          *client.Rescue
-		FromSnapshot    client.SnapshotID
-		Labels          map[string]string
-		Zone            string
-		ZoneRequired    bool
-		SpreadGroup     string
-		SpreadOver      client.SpreadOver
-		Host            client.HostID
-		HostName        string
-		Created         time.Time
-		ETag            string
+		ID               client.VMID
+		Tenant           client.TenantID
+		Name             string
+		State            client.VMState
+		Stopped          bool
+		DiskLost         bool
+		NotYetRun        bool
+		LastReport       client.VMState
+		HeardAgoMS       *int64
+		Reason           string
+		AtFlowLimit      bool
+		Address          string
+		FloatingAddress  string
+		FloatingPending  bool
+		Quarantines      []client.Quarantine
+		Suspended        bool
+		Groups           []client.GroupID
+		GroupNames       []string
+		CPUs             int
+		MemoryMiB        int
+		ResizePending    bool
+		DiskMiB          int
+		Limits           client.Limits
+		LimitsMark       string
+		Image            client.ImageID
+		Rescue           *client.Rescue
+		FromSnapshot     client.SnapshotID
+		Labels           map[string]string
+		Zone             string
+		ZoneRequired     bool
+		SpreadGroup      string
+		SpreadOver       client.SpreadOver
+		Host             client.HostID
+		HostName         string
+		Created          time.Time
+		ETag             string
+		SnapshotSchedule *client.SnapshotSchedule
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
 	b = append(b, `"id":`...)
@@ -349,6 +350,15 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 	b = append(b, `"etag":`...)
 	b = appendString(b, v.ETag)
 	b = append(b, ',')
+	if v.SnapshotSchedule != nil {
+		b = append(b, `"snapshot_schedule":`...)
+		if v.SnapshotSchedule == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendSnapshotSchedule(b, &(*v.SnapshotSchedule))
+		}
+		b = append(b, ',')
+	}
 	return closed(b, '}')
 }
 
@@ -719,6 +729,49 @@ func (e *encoder) appendRescue(b []byte, v *client.Rescue) []byte {
 	if v.DiskMiB != 0 {
 		b = append(b, `"disk_mib":`...)
 		b = strconv.AppendInt(b, int64(v.DiskMiB), 10)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendSnapshotSchedule(b []byte, v *client.SnapshotSchedule) []byte {
+	_ = struct {
+		EverySeconds int
+		Keep         int
+		Due          time.Time
+		Saved        time.Time
+		Late         bool
+		Failing      bool
+		Problem      string
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"every_seconds":`...)
+	b = strconv.AppendInt(b, int64(v.EverySeconds), 10)
+	b = append(b, ',')
+	b = append(b, `"keep":`...)
+	b = strconv.AppendInt(b, int64(v.Keep), 10)
+	b = append(b, ',')
+	b = append(b, `"due":`...)
+	b = append(v.Due.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	if !v.Saved.IsZero() {
+		b = append(b, `"saved":`...)
+		b = append(v.Saved.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if v.Late {
+		b = append(b, `"late":`...)
+		b = strconv.AppendBool(b, bool(v.Late))
+		b = append(b, ',')
+	}
+	if v.Failing {
+		b = append(b, `"failing":`...)
+		b = strconv.AppendBool(b, bool(v.Failing))
+		b = append(b, ',')
+	}
+	if v.Problem != "" {
+		b = append(b, `"problem":`...)
+		b = appendString(b, v.Problem)
 		b = append(b, ',')
 	}
 	return closed(b, '}')

@@ -156,6 +156,7 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 		fleet.ZoneGauges(fleet.DescribeZones(st, overview, view.Controllers(st, cluster)), gauge)
 		slowHostGauges(st, gauge)
 		vms.SnapshotGauges(st, overview, gauge)
+		vms.ScheduleGauges(st, g.Now(), gauge)
 		fleet.CertificateGauge(g.Server, st, flag)
 	})
 }

@@ -202,7 +202,7 @@ func presentTotal(t *usage.Total) client.VMUsage {
 	out := client.VMUsage{
 		Tenant: client.TenantID(t.Tenant.String()), TenantName: t.TenantName, VM: client.VMID(t.VM.String()), Name: t.Name,
 		CPUHours: hours(model.HeldCPUs, 1), MemoryGiBHours: hours(model.HeldMemoryMiB, 1024), DiskGiBHours: hours(model.HeldDiskMiB, 1024),
-		AddressHours: hours(model.HeldAddresses, 1), FloatingAddressHours: hours(model.HeldFloating, 1),
+		AddressHours: hours(model.HeldAddresses, 1), FloatingAddressHours: hours(model.HeldFloating, 1), SnapshotGiBHours: hours(model.HeldSnapshotMiB, 1024),
 		SentBytes: t.Traffic[vm.SentInside] + t.Traffic[vm.SentOutside], SentOutsideBytes: t.Traffic[vm.SentOutside],
 		ReceivedBytes: t.Traffic[vm.ReceivedInside] + t.Traffic[vm.ReceivedOutside], ReceivedOutsideBytes: t.Traffic[vm.ReceivedOutside],
 		BytesIncomplete: t.Incomplete, UnknownHours: inHours(float64(t.Unknown)),

@@ -73,6 +73,7 @@ func describeVM(c *frame.Caller, st *store.View, v *model.VM, groupName func(id.
 		out.Groups[i] = client.GroupID(g.String())
 		out.GroupNames = append(out.GroupNames, groupName(v.Tenant, g))
 	}
+	addSafeguards(&out, c, st, v)
 	if c.IsOperator() {
 		out.Host, out.HostName = client.HostID(v.Host.String()), frame.HostName(st, v.Host)
 	}

@@ -50,6 +50,7 @@ func describeSnapshot(st *store.View, s *model.DiskSnapshot) client.Snapshot {
 		ID: client.SnapshotID(s.ID.String()), Tenant: client.TenantID(s.Tenant.String()), Name: s.Name,
 		State: client.SnapshotState(s.State.String()), Problem: s.Trouble(), VM: client.VMID(s.VM.String()), VMName: s.VMName, VMDeleted: st.OwnerOfVM(s.VM) == 0,
 		SizeMiB: s.SizeMiB, StoredBytes: s.Stored.Bytes, SentBytes: s.Stored.SentBytes, Created: st.Calendar().Date(s.Created).Time(), Groups: groups,
+		Scheduled: s.Scheduled,
 	}
 }
 

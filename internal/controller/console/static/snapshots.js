@@ -48,7 +48,7 @@ const deleteSnapshot = defineAction("delete-snapshot", {
 export function snapshotsCard(tenant, vm) {
   const columns = [
     { title: "Name", cell: (snapshot) => el("strong", {}, snapshot.name) },
-    { title: "State", cell: (snapshot) => [badge(snapshot.state, tones[snapshot.state]), snapshot.problem && muted(" ", snapshot.problem)] },
+    { title: "State", cell: (snapshot) => [badge(snapshot.state, tones[snapshot.state]), snapshot.scheduled && muted(" scheduled"), snapshot.problem && muted(" ", snapshot.problem)] },
     !vm && { title: "VM", cell: (snapshot) => [link(vmRoute({ tenant, id: snapshot.vm }), snapshot.vm_name), snapshot.vm_deleted && muted(" deleted")] },
     { title: "Taken", cell: (snapshot) => el("time", {}, moment(snapshot.created)) },
     { title: "Disk", numeric: true, cell: (snapshot) => memory(snapshot.size_mib) },

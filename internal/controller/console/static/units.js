@@ -37,3 +37,9 @@ export function parseLabels(text) {
   const pairs = splitLabels(text).map((label) => /^(.+?)\s*=\s*(.*)$/.exec(label)?.slice(1) ?? wrong(`Write ${label} as key=value.`));
   return new Map(pairs).size === pairs.length ? Object.fromEntries(pairs) : wrong("A key is given twice, and a VM has one value for each.");
 }
+
+// exactTime is what parseSeconds reads back as the same time.
+export function exactTime(seconds) {
+  const [unit, length] = [["d", 86400], ["h", 3600], ["m", 60], ["s", 1]].find(([, length]) => seconds % length === 0);
+  return `${seconds / length}${unit}`;
+}

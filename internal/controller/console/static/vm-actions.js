@@ -8,7 +8,7 @@ import { mayEditVM, mayWrite } from "./rights.js";
 import { exactSize, parseCount, parseLabels, parseMiB, positive } from "./units.js";
 
 export const vmRoute = (vm) => path`/tenants/${vm.tenant}/vms/${vm.id}`;
-const readVM = (vm) => get(vmRoute(vm));
+export const readVM = (vm) => get(vmRoute(vm));
 const namedGroups = ({ groups = [], group_names }) => groups.map((id, i) => [id, group_names[i]]);
 
 // groupChoices offers the groups that a token can put a VM in. Those past the first page must be typed.
@@ -84,7 +84,7 @@ export const startVM = power("Start", { slot: "power", offered: (vm) => isOff(vm
 export const stopVM = power("Stop", { slot: "power", offered: (vm) => !isOff(vm), about: () => "It keeps its address and its disk.", fields: force });
 export const rebootVM = power("Reboot", { offered: (vm) => !vm.stopped, about: () => "It shuts down, and starts again.", fields: force });
 
-const update = (vm, patch) =>
+export const update = (vm, patch) =>
   committing("PATCH", vmRoute(vm), { body: patch, ifMatch: vm.etag, tenant: vm.tenant, edits: [{ update_vm: { vm: vm.id, if_match: vm.etag, ...patch } }] });
 
 export const resizeVM = defineAction("resize-vm", {

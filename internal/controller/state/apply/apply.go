@@ -103,6 +103,9 @@ func (w *write) run(c *Command) *model.Error {
 	case c.BeginChores != nil:
 		w.beginChores()
 		return nil
+	case c.RunSchedules != nil:
+		w.runSchedules(c.RunSchedules)
+		return nil
 	case c.Note != nil:
 		w.note(c.Note)
 		return nil

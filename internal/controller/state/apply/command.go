@@ -53,7 +53,8 @@ type Command struct {
 
 	SnapshotReports []model.SnapshotReport `cbor:"420,keyasint,omitempty"`
 	// BeginChores gives hosts the work on series of snapshots that is due.
-	BeginChores *struct{} `cbor:"1140,keyasint,omitzero"`
+	BeginChores  *struct{}     `cbor:"1140,keyasint,omitzero"`
+	RunSchedules *RunSchedules `cbor:"1340,keyasint,omitzero"`
 	// ConfirmExpiry is a token that has been shown after its end.
 	ConfirmExpiry model.TokenID `cbor:"730,keyasint,omitempty"`
 	RootToken     *RootToken    `cbor:"731,keyasint,omitempty"`

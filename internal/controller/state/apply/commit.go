@@ -34,6 +34,10 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 	}
 	for _, diff := range e.VMs {
 		was, now := diff.Before, diff.After
+		if was != nil && was.Safeguards.SnapshotEvery != 0 || now != nil && now.Safeguards.SnapshotEvery != 0 {
+			w.followSchedule(was, now)
+		}
+		w.giveWay(was, now)
 		w.followDisk(d, was, now)
 		w.followDebt(was, now)
 		w.followGroupsInCapture(was, now)

@@ -89,7 +89,8 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 	has1 |= pack.Bit(x.StartClock != 0, 58)
 	has1 |= pack.Bit(x.BeginChores != nil, 59)
 	has1 |= pack.Bit(x.SetAPICertificate != nil, 60)
-	has1 |= pack.Bit(x.CutPowerOnDisk != 0, 61)
+	has1 |= pack.Bit(x.RunSchedules != nil, 61)
+	has1 |= pack.Bit(x.CutPowerOnDisk != 0, 62)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = appendPackedModelRequestID(b, &x.Request)
@@ -284,13 +285,15 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 		b = appendPackedSetAPICertificate(b, &(*x.SetAPICertificate))
 	}
 	if has1&(1<<61) != 0 {
+	}
+	if has1&(1<<62) != 0 {
 		b = pack.AppendNumber(b, uint64(x.CutPowerOnDisk))
 	}
 	return b
 }
 
 func readPackedCommand(r *pack.Reader, x *Command) {
-	has1 := r.Mask(62)
+	has1 := r.Mask(63)
 	if has1&(1<<0) != 0 {
 		readPackedModelRequestID(r, &x.Request)
 	}
@@ -531,6 +534,9 @@ func readPackedCommand(r *pack.Reader, x *Command) {
 		readPackedSetAPICertificate(r, &(*x.SetAPICertificate))
 	}
 	if has1&(1<<61) != 0 {
+		x.RunSchedules = new(RunSchedules)
+	}
+	if has1&(1<<62) != 0 {
 		x.CutPowerOnDisk = id.Disk(r.Number())
 	}
 }
@@ -4034,6 +4040,7 @@ func appendPackedChangeCreateVM(b []byte, x *change.CreateVM) []byte {
 	has1 |= pack.Bit(x.Snapshot.ID != 0 || x.Snapshot.Name != "", 11)
 	has1 |= pack.Bit(x.Zone != "", 12)
 	has1 |= pack.Bit(x.Spread.Group != "" || bool(x.Spread.OverZones), 13)
+	has1 |= pack.Bit(x.Safeguards != nil, 14)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendText(b, x.Name)
@@ -4085,11 +4092,14 @@ func appendPackedChangeCreateVM(b []byte, x *change.CreateVM) []byte {
 	if has1&(1<<13) != 0 {
 		b = appendPackedModelSpread(b, &x.Spread)
 	}
+	if has1&(1<<14) != 0 {
+		b = appendPackedChangeSafeguardsPatch(b, &(*x.Safeguards))
+	}
 	return b
 }
 
 func readPackedChangeCreateVM(r *pack.Reader, x *change.CreateVM) {
-	has1 := r.Mask(14)
+	has1 := r.Mask(15)
 	if has1&(1<<0) != 0 {
 		x.Name = string(r.Text())
 	}
@@ -4144,6 +4154,10 @@ func readPackedChangeCreateVM(r *pack.Reader, x *change.CreateVM) {
 	if has1&(1<<13) != 0 {
 		readPackedModelSpread(r, &x.Spread)
 	}
+	if has1&(1<<14) != 0 {
+		x.Safeguards = new(change.SafeguardsPatch)
+		readPackedChangeSafeguardsPatch(r, &(*x.Safeguards))
+	}
 }
 
 func appendPackedChangeUpdateVM(b []byte, x *change.UpdateVM) []byte {
@@ -4158,6 +4172,7 @@ func appendPackedChangeUpdateVM(b []byte, x *change.UpdateVM) []byte {
 	has1 |= pack.Bit(x.DiskMiB != 0, 7)
 	has1 |= pack.Bit(x.Zone != nil, 8)
 	has1 |= pack.Bit(x.Spread != nil, 9)
+	has1 |= pack.Bit(x.Safeguards != nil, 10)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = appendPackedModelVMRef(b, &x.VM)
@@ -4205,11 +4220,14 @@ func appendPackedChangeUpdateVM(b []byte, x *change.UpdateVM) []byte {
 	if has1&(1<<9) != 0 {
 		b = appendPackedModelSpread(b, &(*x.Spread))
 	}
+	if has1&(1<<10) != 0 {
+		b = appendPackedChangeSafeguardsPatch(b, &(*x.Safeguards))
+	}
 	return b
 }
 
 func readPackedChangeUpdateVM(r *pack.Reader, x *change.UpdateVM) {
-	has1 := r.Mask(10)
+	has1 := r.Mask(11)
 	if has1&(1<<0) != 0 {
 		readPackedModelVMRef(r, &x.VM)
 	}
@@ -4267,6 +4285,10 @@ func readPackedChangeUpdateVM(r *pack.Reader, x *change.UpdateVM) {
 	if has1&(1<<9) != 0 {
 		x.Spread = new(model.Spread)
 		readPackedModelSpread(r, &(*x.Spread))
+	}
+	if has1&(1<<10) != 0 {
+		x.Safeguards = new(change.SafeguardsPatch)
+		readPackedChangeSafeguardsPatch(r, &(*x.Safeguards))
 	}
 }
 
@@ -5080,6 +5102,32 @@ func readPackedModelSpread(r *pack.Reader, x *model.Spread) {
 	x.OverZones = has1&(1<<1) != 0
 }
 
+func appendPackedChangeSafeguardsPatch(b []byte, x *change.SafeguardsPatch) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.SnapshotEvery != nil, 0)
+	has1 |= pack.Bit(x.Keep != nil, 1)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.SnapshotEvery)))
+	}
+	if has1&(1<<1) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.Keep)))
+	}
+	return b
+}
+
+func readPackedChangeSafeguardsPatch(r *pack.Reader, x *change.SafeguardsPatch) {
+	has1 := r.Mask(2)
+	if has1&(1<<0) != 0 {
+		x.SnapshotEvery = new(int)
+		(*x.SnapshotEvery) = int(r.Number())
+	}
+	if has1&(1<<1) != 0 {
+		x.Keep = new(int)
+		(*x.Keep) = int(r.Number())
+	}
+}
+
 func appendPackedPolicyRule(b []byte, x *policy.Rule) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Direction != 0, 0)
@@ -5157,6 +5205,7 @@ var (
 		PowerSweep        id.Tenant
 		SnapshotReports   []model.SnapshotReport
 		BeginChores       *struct{}
+		RunSchedules      *RunSchedules
 		ConfirmExpiry     model.TokenID
 		RootToken         *RootToken
 		SetClock          *SetClock
@@ -5799,20 +5848,21 @@ var (
 		IfGroup id.Version
 	}(change.Member{})
 	_ = struct {
-		Name     string
-		Count    int
-		Size     model.Size
-		Labels   map[string]string
-		Groups   []model.GroupRef
-		NoGroups bool
-		Image    string
-		SSHKeys  []string
-		UserData string
-		Snapshot model.SnapshotRef
-		DiskMiB  int
-		Zone     string
-		Spread   model.Spread
-		Host     id.Host
+		Name       string
+		Count      int
+		Size       model.Size
+		Labels     map[string]string
+		Groups     []model.GroupRef
+		NoGroups   bool
+		Image      string
+		SSHKeys    []string
+		UserData   string
+		Snapshot   model.SnapshotRef
+		DiskMiB    int
+		Zone       string
+		Spread     model.Spread
+		Host       id.Host
+		Safeguards *change.SafeguardsPatch
 	}(change.CreateVM{})
 	_ = struct {
 		Group     string
@@ -5829,6 +5879,7 @@ var (
 		Spread       *model.Spread
 		SetLabels    map[string]string
 		RemoveLabels []string
+		Safeguards   *change.SafeguardsPatch
 	}(change.UpdateVM{})
 	_ = struct {
 		VM       model.VMRef
@@ -5908,7 +5959,11 @@ var (
 	_ = struct {
 		Name string
 	}(change.DeleteList{})
+	_ = struct {
+		SnapshotEvery *int
+		Keep          *int
+	}(change.SafeguardsPatch{})
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xcdb96388
+const PackedLayout = 0x55e8567e

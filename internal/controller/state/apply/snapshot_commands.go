@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -39,16 +40,27 @@ func (w *write) createSnapshot(c *CreateSnapshot) *model.Error {
 	case !w.actor.Handles(v):
 		return model.Refuse(model.CodeForbidden, "vm", "this token is limited to some groups, and VM %s is not in those alone", v.Name)
 	}
-	if err := cmp.Or(c.check(), w.CheckCapturable(v)); err != nil {
+	if err := c.check(); err != nil {
 		return err
 	}
-	s := w.newSnapshot(v, strings.TrimSpace(c.Name))
+	return w.takeSnapshot(t, v, strings.TrimSpace(c.Name), false)
+}
+
+func (w *write) takeSnapshot(t *store.TenantEntry, v *model.VM, name string, scheduled bool) *model.Error {
+	if err := w.CheckCapturable(v); err != nil {
+		return err
+	}
+	s := w.newSnapshot(v, name)
+	s.Scheduled = scheduled
 	failed := slices.DeleteFunc(w.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool { return s.State != model.SnapshotFailed })
 	if other := w.DiskSnapshot(t.ID, model.SnapshotRef{Name: s.Name}); other != nil && other.State != model.SnapshotDeleting && !slices.Contains(failed, other) {
 		return model.Refuse(model.CodeNameTaken, "name", "there is a snapshot called %s already", other.Name)
 	}
 	if err := w.CheckSnapshotQuotas(t, v, len(failed)); err != nil {
 		return err
+	}
+	if inHand := w.Capturing(v.ID); inHand != nil {
+		w.callOffScheduled(inHand)
 	}
 	w.tell(t.ID, fmt.Sprintf("take %s of VM %s (%s)", s, v.Name, v.ID), v.ID)
 	for _, earlier := range failed {

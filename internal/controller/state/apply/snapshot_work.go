@@ -19,6 +19,10 @@ func (w *write) putSnapshot(now *model.DiskSnapshot) {
 func (w *write) changeSnapshot(diff model.Diff[model.DiskSnapshot]) {
 	w.StoreSnapshot(diff)
 	w.touch(diff.Either().Tenant)
+	w.followSaved(diff.Either().VM)
+	if was, now := diff.Before, diff.After; was != nil && was.State == model.SnapshotCreating && (now == nil || now.State != was.State) {
+		w.wakeQueued(was.Host)
+	}
 	for _, s := range [...]*model.DiskSnapshot{diff.Before, diff.After} {
 		if s != nil {
 			w.tellHostOf(s)
@@ -84,6 +88,9 @@ func (w *write) endCapture(s *model.DiskSnapshot, what string) {
 	w.putSnapshot(s)
 	w.followSeries(s)
 	w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, what})
+	if s.Scheduled {
+		w.followScheduled(s)
+	}
 }
 
 // A tiding is an effect that a command's own handler does not know of. It joins the command's entry once that is made.
@@ -99,6 +106,7 @@ func (w *write) forgetSnapshotsUnderWay() {
 	for _, s := range w.SnapshotsUnderWay() {
 		w.changeSnapshot(model.Diff[model.DiskSnapshot]{Before: s})
 		w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, fmt.Sprintf("forget %s, which was being taken then", s)})
+		w.editSchedule(s.VM, func(s *model.Schedule) { s.Due, s.Turn = min(s.Due, w.at), min(s.Turn, w.at) })
 	}
 }
 
@@ -122,6 +130,7 @@ func (w *write) followSnapshotsOfHost(h *store.HostEntry) {
 			}
 		}
 		w.relieveReaders(h.ID)
+		w.wakeSchedulesAt(h.ID)
 		return
 	}
 	w.callOffChoreAt(h.ID)

@@ -32,6 +32,8 @@ type CreateVM struct {
 	Spread model.Spread `cbor:"841,keyasint,omitzero"`
 	// Host is for operators. The VM waits for that host even if it is down.
 	Host id.Host `cbor:"10,keyasint,omitempty"`
+
+	Safeguards *SafeguardsPatch `cbor:"1340,keyasint,omitzero"`
 }
 
 func (c *CreateVM) check() *model.Error {
@@ -46,7 +48,7 @@ func (c *CreateVM) check() *model.Error {
 	if c.Image != "" && c.Snapshot != (model.SnapshotRef{}) {
 		return model.Refuse(model.CodeInvalid, "image", "a snapshot holds the whole disk, so give an image or a snapshot, and not both")
 	}
-	return cmp.Or(c.Snapshot.Check(), model.Refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), model.Refusal(cleanSSHKeys(c.SSHKeys)),
+	return cmp.Or(c.Snapshot.Check(), c.Safeguards.check(), model.Refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), model.Refusal(cleanSSHKeys(c.SSHKeys)),
 		checkGroups(c.Groups), c.Size.Or(model.DefaultSize()).Check(), model.Refusal(model.CleanZone(c.Zone)), model.Refusal(cleanSpread(c.Spread)))
 }
 
@@ -151,5 +153,5 @@ func (ed *Editor) modelVM(c *CreateVM) (v *model.VM, err *model.Error) {
 	if len(v.Groups) == 0 && !c.NoGroups {
 		v.Groups = []id.Group{ed.Tenant.DefaultGroup}
 	}
-	return v, v.Size.Check()
+	return v, cmp.Or(v.Size.Check(), ed.safeguard(v, c.Safeguards))
 }

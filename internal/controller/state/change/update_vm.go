@@ -27,10 +27,12 @@ type UpdateVM struct {
 	// These leave the other labels alone, and apply after Labels. Keys match in any letter case.
 	SetLabels    map[string]string `cbor:"6,keyasint,omitempty"`
 	RemoveLabels []string          `cbor:"7,keyasint,omitempty"`
+
+	Safeguards *SafeguardsPatch `cbor:"1340,keyasint,omitzero"`
 }
 
 func (u *UpdateVM) check() *model.Error {
-	err := cmp.Or(u.VM.Check(), checkName(u.Name), checkLabels(u.SetLabels))
+	err := cmp.Or(u.VM.Check(), checkName(u.Name), checkLabels(u.SetLabels), u.Safeguards.check())
 	if u.Labels != nil {
 		err = cmp.Or(err, checkLabels(*u.Labels))
 	}
@@ -97,6 +99,9 @@ func (u *UpdateVM) apply(ed *Editor) *model.Error {
 		if v.Spread, err = cleanSpread(*u.Spread); err != nil {
 			return err
 		}
+	}
+	if err := ed.safeguard(v, u.Safeguards); err != nil {
+		return err
 	}
 	if u.DiskMiB != 0 {
 		if err := ed.growDisk(v, u.DiskMiB); err != nil {

@@ -77,6 +77,9 @@ type Disk struct {
 
 func (d *Disk) MayHoldData() bool { return d.State != vm.DiskNew || d.Inherited }
 
+// IsMade is for a disk that is InUse.
+func (d *Disk) IsMade() bool { return d.State == vm.DiskReady }
+
 // Problem is why the disk cannot boot, be made or grow, if it cannot.
 func (d *Disk) Problem() string {
 	if d.Fault == "" && d.GrowthFault != "" {

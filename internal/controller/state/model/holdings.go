@@ -10,7 +10,7 @@ import (
 
 // These reads are for the record of usage. They work on frozen copies, and cost the applier nothing.
 
-// Asset is what usage is counted for: a tenant's VM, or a floating address that it has attached to none.
+// Asset is what usage is counted for: a tenant's VM with its snapshots, which may outlive it, or a floating address that is attached to none.
 type Asset struct {
 	VM     id.VM
 	Tenant id.Tenant
@@ -23,7 +23,7 @@ func (a Asset) Compare(b Asset) int {
 }
 
 // Holds is what an asset takes at some moment. It is zero for one that does not exist.
-type Holds [5]uint32
+type Holds [6]uint32
 
 // The places in a Holds.
 const (
@@ -32,6 +32,7 @@ const (
 	HeldDiskMiB
 	HeldAddresses
 	HeldFloating
+	HeldSnapshotMiB
 )
 
 // Holding is an asset as one state has it. A VM holds its size only while its host is HostLit too.

@@ -485,6 +485,7 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(bool(x.HasUnlistedDisk), 43)
 	has1 |= pack.Bit(bool(x.DiskLost), 44)
 	has1 |= pack.Bit(x.LimitsMark != "", 45)
+	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0, 46)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -607,11 +608,14 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	if has1&(1<<45) != 0 {
 		b = pack.AppendText(b, x.LimitsMark)
 	}
+	if has1&(1<<46) != 0 {
+		b = appendPackedSafeguards(b, &x.Safeguards)
+	}
 	return b
 }
 
 func readPackedVM(r *pack.Reader, x *VM) {
-	has1 := r.Mask(46)
+	has1 := r.Mask(47)
 	if has1&(1<<0) != 0 {
 		x.ID = id.VM(r.Number())
 	}
@@ -748,6 +752,9 @@ func readPackedVM(r *pack.Reader, x *VM) {
 	x.DiskLost = has1&(1<<44) != 0
 	if has1&(1<<45) != 0 {
 		x.LimitsMark = string(r.Text())
+	}
+	if has1&(1<<46) != 0 {
+		readPackedSafeguards(r, &x.Safeguards)
 	}
 }
 
@@ -1429,6 +1436,30 @@ func readPackedSpread(r *pack.Reader, x *Spread) {
 	x.OverZones = has1&(1<<1) != 0
 }
 
+func appendPackedSafeguards(b []byte, x *Safeguards) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.SnapshotEvery != 0, 0)
+	has1 |= pack.Bit(x.Keep != 0, 1)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendNumber(b, uint64(x.SnapshotEvery))
+	}
+	if has1&(1<<1) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Keep))
+	}
+	return b
+}
+
+func readPackedSafeguards(r *pack.Reader, x *Safeguards) {
+	has1 := r.Mask(2)
+	if has1&(1<<0) != 0 {
+		x.SnapshotEvery = Seconds(r.Number())
+	}
+	if has1&(1<<1) != 0 {
+		x.Keep = uint8(r.Number())
+	}
+}
+
 func appendPackedConsoleRelay(b []byte, x *ConsoleRelay) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Controller != "", 0)
@@ -1668,6 +1699,7 @@ var (
 		DiskMiB         int
 		Serial          uint64
 		Restored        bool
+		Safeguards      Safeguards
 		Limits          vm.Limits
 		LimitsMark      string
 		Rescue          *Rescue
@@ -1757,6 +1789,10 @@ var (
 		OverZones bool
 	}(Spread{})
 	_ = struct {
+		SnapshotEvery Seconds
+		Keep          uint8
+	}(Safeguards{})
+	_ = struct {
 		ID           vm.RescueID
 		Image        string
 		SSHKeys      []string
@@ -1812,4 +1848,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x07ffd7ef
+const PackedLayout = 0x92f72268

@@ -55,7 +55,12 @@ type DiskSnapshot struct {
 	Writing bool `cbor:"19,keyasint,omitempty"`
 	// Damaged, unless zero, is the version at which a host found a part of it damaged, or could not read one.
 	Damaged id.Version `cbor:"20,keyasint,omitempty"`
+	// Scheduled says that its VM's Schedule has taken it, and so may prune it.
+	Scheduled bool `cbor:"1340,keyasint,omitempty"`
 }
+
+// IsSound reports whether it is whole, as far as anyone knows.
+func (s *DiskSnapshot) IsSound() bool { return s.State == SnapshotReady && s.Problem == "" }
 
 // Ref is for one that has been ready.
 func (s *DiskSnapshot) Ref() vm.SnapshotRef {

@@ -68,6 +68,8 @@ type VM struct {
 	// Restored says that Boot has not changed since a restore.
 	Restored bool `cbor:"72,keyasint,omitempty"`
 
+	Safeguards Safeguards `cbor:"1340,keyasint,omitzero"`
+
 	// Limits are those that the operator has given it. See LimitsOf.
 	Limits vm.Limits `cbor:"520,keyasint,omitzero"`
 	// LimitsMark is left by the program that keeps its Limits, and means nothing to the cluster.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -54,10 +55,14 @@ func (s *View) AssetsOn(target id.Host) (assets []model.Asset) {
 // Holding has nothing but the asset if the state lacks that.
 func (s *View) Holding(a model.Asset) model.Holding {
 	h, t := model.Holding{Asset: a}, s.TenantOrNone(a.Tenant)
+	savedMiB := uint32(s.snapshots.readyMiB.Get(a.VM))
 	if packed := t.PackedVM(a.VM); packed != nil {
 		var v model.VM
 		v.Unpack(new(readerOf(packed)))
 		h.Name, h.Host, h.Holds = v.Name, v.Host, v.Holds()
+		h.Holds[model.HeldSnapshotMiB] = savedMiB
+	} else if saved := s.snapshots.ofVM(a.VM); savedMiB > 0 && saved[0].Tenant == a.Tenant {
+		h.Name, h.Holds[model.HeldSnapshotMiB] = saved[len(saved)-1].VMName, savedMiB
 	} else if f := s.floating.Get(a.Addr); f != nil && f.Tenant == a.Tenant && s.HolderID(a.Tenant, a.Addr) == 0 {
 		h.Holds[model.HeldFloating] = 1
 	} else {
@@ -71,8 +76,15 @@ func (s *View) Holding(a model.Asset) model.Holding {
 func (s *View) Assets() iter.Seq[model.Asset] {
 	return func(yield func(model.Asset) bool) {
 		var assets []model.Asset
+		outlived := map[id.Tenant][]model.Asset{}
+		for v := range s.snapshots.readyMiB.Keys() {
+			if s.OwnerOfVM(v) == 0 {
+				owner := s.snapshots.ofVM(v)[0].Tenant
+				outlived[owner] = append(outlived[owner], model.Asset{Tenant: owner, VM: v})
+			}
+		}
 		for _, t := range byKey(&s.tenants) {
-			assets = assets[:0]
+			assets = append(assets[:0], outlived[t.ID]...)
 			for _, v := range t.VMNames().IDs() {
 				assets = append(assets, model.Asset{Tenant: t.ID, VM: v})
 			}
@@ -104,6 +116,11 @@ func (s *View) TouchedSince(earlier *View, also func(id.Host) bool) (assets []mo
 				assets = append(assets, model.Asset{Tenant: t, VM: numberIn[id.VM](d.Key[1:])})
 				addrs = append(addrs, model.PackedVM(d.Before).Floating(), model.PackedVM(d.After).Floating())
 			}
+		}
+	}
+	for _, key := range s.snapshots.all.Written(&earlier.snapshots.all) {
+		if saved := cmp.Or(s.FindSnapshot(key), earlier.FindSnapshot(key)); saved != nil {
+			assets = append(assets, model.Asset{Tenant: saved.Tenant, VM: saved.VM})
 		}
 	}
 	for _, addr := range model.SortedSet(addrs) {

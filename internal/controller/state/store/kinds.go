@@ -87,6 +87,11 @@ var Kinds = []Kind{
 		put: func(s *Txn, op *model.StoredOperation) { s.StoreOperation(*op) },
 	},
 	&kind[model.Debt]{key: 17, name: "debts", all: func(s *View) []*model.Debt { return byKey(&s.operations.debts) }, put: (*Txn).loadDebt},
+	&kind[model.Schedule]{
+		key: 1340, name: "schedules", all: (*View).AllSchedules,
+		check: func(s *View, of *model.Schedule) error { return s.checkHost(of.VM, of.Host) },
+		put:   func(s *Txn, of *model.Schedule) { s.StoreSchedule(model.Diff[model.Schedule]{After: of}) },
+	},
 }
 
 func (s *View) checkHost(record fmt.Stringer, h id.Host) error {

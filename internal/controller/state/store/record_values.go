@@ -43,6 +43,7 @@ func (s *View) addVMValues(out model.Values, v *model.VM) {
 	}
 	out.Text("disk_transfer", v.Transfer.String())
 	v.Rescue.AddValues(out)
+	v.Safeguards.AddValues(out)
 	out.Limits(v.Limits)
 	out.Text("limits_mark", v.LimitsMark)
 	out.Flag(model.ValuePinned, v.Pinned)

@@ -24,6 +24,8 @@ type diskSnapshots struct {
 	damaged cow.Set[snapshotKey] // of those that are ready, by Damaged
 	// children counts those that are being taken, by their Parent.
 	children cow.Map[id.Snapshot, int]
+	// readyMiB is the data of each VM's that are ready.
+	readyMiB cow.Map[id.VM, int]
 	inState  [model.SnapshotDeleting + 1]int
 	stored   int // how many have been ready
 }
@@ -33,7 +35,7 @@ func listKey(t id.Tenant, name string, s id.Snapshot) string {
 	return t.String() + fold.Text(name) + " " + s.String()
 }
 
-// snapshotKey orders the snapshots of one VM, or of one host, by age.
+// snapshotKey orders the snapshots of one VM, or of one host, by age. One command may begin several on a host.
 type snapshotKey struct {
 	of       uint64
 	version  id.Version
@@ -41,7 +43,7 @@ type snapshotKey struct {
 }
 
 func (a snapshotKey) Before(b snapshotKey) bool {
-	return cmp.Or(cmp.Compare(a.of, b.of), cmp.Compare(a.version, b.version)) < 0
+	return cmp.Or(cmp.Compare(a.of, b.of), cmp.Compare(a.version, b.version), cmp.Compare(a.snapshot, b.snapshot)) < 0
 }
 
 func (d *diskSnapshots) under(index *cow.Set[snapshotKey], of uint64) (found []*model.DiskSnapshot) {
@@ -106,6 +108,9 @@ func (s *Txn) countSnapshot(of *model.DiskSnapshot, by int) {
 	if of.State == model.SnapshotCreating && of.Parent != 0 {
 		cow.Count(&s.snapshots.children, s.gen, of.Parent, by)
 	}
+	if of.State == model.SnapshotReady && of.ChargedMiB() > 0 {
+		cow.Count(&s.snapshots.readyMiB, s.gen, of.VM, by*of.ChargedMiB())
+	}
 	if t := s.EditTenant(of.Tenant); t != nil {
 		t.Usage.Snapshots += by
 		t.Usage.SnapshotMiB += by * of.ChargedMiB()
@@ -160,9 +165,9 @@ func (s *View) Capturing(v id.VM) *model.DiskSnapshot {
 	return nil
 }
 
-// CheckNotCapturing refuses what would change a VM's disk under its snapshot.
+// CheckNotCapturing refuses what would change a VM's disk under its snapshot. A scheduled one gives way instead, since nobody can foresee it.
 func (s *View) CheckNotCapturing(v *model.VM) *model.Error {
-	if taken := s.Capturing(v.ID); taken != nil {
+	if taken := s.Capturing(v.ID); taken != nil && !taken.Scheduled {
 		return model.Refuse(model.CodeConflict, "vm", "snapshot %s of VM %s is being taken; try again once that has ended, or delete it", taken.Name, v.Name)
 	}
 	return nil

@@ -11,12 +11,16 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
+func NoRepository() *model.Error {
+	return model.Refuse(model.CodeConflict, "", "this cloud has no place for snapshots yet: the operator names one with `palisade snapshot-repository set`")
+}
+
 func (s *View) CheckCapturable(v *model.VM) *model.Error {
 	switch d := s.Disk(v.Disk); {
 	case d == nil:
 		return NoDisk(v)
 	case s.settings.Repository.Version == 0:
-		return model.Refuse(model.CodeConflict, "", "this cloud has no place for snapshots yet: the operator names one with `palisade snapshot-repository set`")
+		return NoRepository()
 	case !s.settings.Repository.Marked:
 		return model.Refuse(model.CodeConflict, "", "no host has reached the snapshot repository yet: `palisade status` tells the operator why")
 	case s.settings.Repository.SeemsLocal():

@@ -63,6 +63,7 @@ type tenancy struct {
 	operations operations
 	snapshots  diskSnapshots
 	lists      addressLists
+	schedules  schedules
 
 	// The rest is indexes.
 	tenantNames cow.Sorted[string, id.Tenant]

@@ -72,6 +72,7 @@ type world struct {
 	tasks          []*task
 	deletedTenants []id.Tenant
 	settling       bool
+	repositoryDown bool
 
 	generations generations
 }
@@ -176,7 +177,7 @@ func (w *world) proceed(h *host, n int) {
 // apply logs a command as the operator's, by way of its encoding.
 func (w *world) apply(c apply.Command) model.Result {
 	c.At, c.Actor = model.TimeOf(w.now), w.operator
-	if c.Change != nil || c.DrainHost != nil || c.CreateSnapshot != nil {
+	if c.Change != nil || c.DrainHost != nil || c.CreateSnapshot != nil || c.RunSchedules != nil {
 		c.Request = model.RequestID{After: w.log.Ledger().Version(), Nonce: w.Uint64() | 1}
 	}
 	decoded, err := apply.Decode(c.Encode())
@@ -187,6 +188,7 @@ func (w *world) apply(c apply.Command) model.Result {
 		before := w.log.Freeze()
 		defer w.checkReady(before)
 		defer w.checkGone(before)
+		defer w.checkPruned(before)
 	}
 	defer w.followSwitches()
 	result := w.log.Apply(decoded)

@@ -55,6 +55,10 @@ func TestSnapshotsKeepTheirPromises(t *testing.T) {
 	})
 }
 
+func TestSchedulesKeepTheirPromises(t *testing.T) {
+	playSeeds(t, RunWithSchedules, *seeds/16, []string{"a snapshot is pruned", "a schedule is checked", "a backup is restored", "a disk is copied", "a disk is made of a snapshot"})
+}
+
 // playSeeds also wants each of some paths to be taken.
 func playSeeds(t *testing.T, run func(uint64, func(string)) Outcome, seeds uint64, paths []string) {
 	t.Parallel()

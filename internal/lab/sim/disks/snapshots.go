@@ -22,9 +22,7 @@ import (
 // RunWithSnapshots is Run for a cluster that has a repository, and whose tenants are mostly busy with snapshots.
 func RunWithSnapshots(seed uint64, trace func(string)) Outcome {
 	w := newWorld(seed, trace)
-	w.objects = map[string]string{}
-	w.apply(apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/snapshots"}}})
-	w.settle()
+	w.nameRepository()
 	w.playSeries(false)
 	w.checkSnapshotsRecover()
 	w.play()
@@ -32,9 +30,7 @@ func RunWithSnapshots(seed uint64, trace func(string)) Outcome {
 	w.checkSnapshotsRecover()
 	w.playCutOffWriter()
 	w.checkSnapshotsRecover()
-	for _, t := range w.tasks {
-		t.advance(math.MaxInt, errRepositoryDown)
-	}
+	w.endTasks()
 	return w.Outcome
 }
 
@@ -215,6 +211,8 @@ func (h *host) workOnRepository(i int) {
 		h.beginTask(j)
 	}
 	switch {
+	case w.repositoryDown:
+		j.task.advance(math.MaxInt, errRepositoryDown)
 	case w.settling:
 		j.task.advance(math.MaxInt, nil)
 	case w.IntN(30) == 0:

@@ -1,0 +1,20 @@
+package client
+
+import "time"
+
+// Safeguards are what a VM's owner asks for against the loss of its data. A field that is nil stays as it is.
+type Safeguards struct {
+	SnapshotEverySeconds *int `json:"snapshot_every_seconds,omitempty" doc:"Take a snapshot now, and then this often: from a minute to a year. Zero ends the schedule, and leaves its snapshots."`
+	SnapshotKeep         *int `json:"snapshot_keep,omitempty" doc:"How many sound snapshots the schedule keeps, from 1 to 180. A new schedule keeps 24. Those taken by hand are never pruned."`
+}
+
+// SnapshotSchedule takes and prunes a VM's snapshots.
+type SnapshotSchedule struct {
+	EverySeconds int       `json:"every_seconds"`
+	Keep         int       `json:"keep"`
+	Due          time.Time `json:"due" doc:"When the next snapshot is owed. That is in the past while something is in the way."`
+	Saved        time.Time `json:"saved,omitzero" doc:"When the VM's newest sound snapshot was asked for. It has all that the guest had synced by then."`
+	Late         bool      `json:"late,omitempty" doc:"The VM has no sound snapshot from the last one and a half intervals."`
+	Failing      bool      `json:"failing,omitempty" doc:"Its last two attempts have failed. It keeps trying."`
+	Problem      string    `json:"problem,omitempty" doc:"Why its last attempt failed, or what it waits for."`
+}

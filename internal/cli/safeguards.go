@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+)
+
+// interval is a flag for a duration in whole seconds, or "off" for zero.
+type interval struct{ Lifetime }
+
+func (i *interval) Set(text string) error {
+	if fold.Text(text) == "off" {
+		i.Lifetime = 0
+		return nil
+	}
+	if err := i.Lifetime.Set(text); err != nil || i.Lifetime < Lifetime(time.Second) || i.Lifetime%Lifetime(time.Second) != 0 {
+		return errors.New("give a time such as 15m, 1h or 1d, or off")
+	}
+	return nil
+}
+
+func (i *interval) seconds() *int { return new(int(time.Duration(i.Lifetime) / time.Second)) }
+
+func inWords(seconds int) string { return new(Lifetime(time.Duration(seconds) * time.Second)).String() }
+
+// safeguardFlags adds the flags, and returns the function that reads those which were given.
+func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
+	var every interval
+	f := cmd.Flags()
+	f.Var(&every, "snapshot-every", "take a snapshot this often, such as 1h, or off")
+	keep := f.Int("keep", 0, "how many scheduled snapshots to keep (24 for a new schedule)")
+	return func() (g client.Safeguards, _ error) {
+		if f.Changed("snapshot-every") {
+			g.SnapshotEverySeconds = every.seconds()
+		}
+		if f.Changed("keep") {
+			g.SnapshotKeep = keep
+		}
+		return g, nil
+	}
+}
+
+func drawSafeguards(t Table, v *client.VM) {
+	if s := v.SnapshotSchedule; s != nil {
+		t.Row("snapshots", fmt.Sprintf("every %s, keeping %d", inWords(s.EverySeconds), s.Keep))
+		if s.Saved.IsZero() {
+			t.Row("last saved", "never")
+		} else {
+			t.Row("last saved", s.Saved)
+		}
+		t.Row("next snapshot", s.Due)
+		switch {
+		case s.Failing:
+			t.Row("schedule", "FAILING: "+s.Problem)
+		case s.Late:
+			t.Row("schedule", strings.TrimSuffix("LATE: "+s.Problem, ": "))
+		case s.Problem != "":
+			t.Row("schedule", s.Problem)
+		}
+	}
+}

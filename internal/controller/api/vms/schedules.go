@@ -1,0 +1,39 @@
+package vms
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/view"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+)
+
+// ScheduleProblems names the first few VMs whose scheduled snapshots are failing or late.
+func ScheduleProblems(st *store.View, now model.Time) []string {
+	var named []string
+	count := 0
+	for s := range st.TroubledSchedules(now) {
+		if count++; count <= view.NamedInProblem {
+			t := st.TenantEntry(s.Tenant)
+			named = append(named, strings.TrimSuffix(fmt.Sprintf("%s/%s (%s)", t.Name, t.PackedVM(s.VM).Name(), s.Problem), " ()"))
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	return []string{"VMs whose scheduled snapshots are failing or late: " + model.ListNames(named, count)}
+}
+
+// ScheduleGauges counts a schedule that is both failing and late as failing.
+func ScheduleGauges(st *store.View, now model.Time, gauge view.GaugeFunc) {
+	troubled, failing := 0, 0
+	for s := range st.TroubledSchedules(now) {
+		troubled, failing = troubled+1, failing+model.CountTrue(s.IsFailing())
+	}
+	for state, n := range map[string]int{"on_time": st.ScheduleCount() - troubled, "late": troubled - failing, "failing": failing} {
+		gauge("snapshot_schedules", "VMs that have a schedule of snapshots, by its state.", float64(n), prometheus.Labels{"state": state})
+	}
+}

@@ -1,0 +1,31 @@
+import { defineAction } from "./dialog.js";
+import { badge, moment, muted } from "./dom.js";
+import { text } from "./fields.js";
+import { mayEditVM } from "./rights.js";
+import { hasDisk } from "./snapshots.js";
+import { exactTime, parseCount, parseSeconds, positive } from "./units.js";
+import { readVM, update } from "./vm-actions.js";
+
+export const setBackups = defineAction("set-backups", {
+  label: "Backups",
+  verb: "Apply",
+  allowed: (vm) => mayEditVM(vm) && hasDisk(vm),
+  load: readVM,
+  title: (vm) => `Backups of ${vm.name}`,
+  about: () => "A disk dies with its host. With a schedule, that costs only what was written since the last snapshot.",
+  fields: ({ snapshot_schedule: schedule }) => [
+    text("every", "Take a snapshot every", { value: schedule ? exactTime(schedule.every_seconds) : "", placeholder: "never, or such as 1h", half: true, parse: positive(parseSeconds) }),
+    text("keep", "Keep", { value: String(schedule?.keep ?? 24), required: true, half: true, parse: positive(parseCount), hint: "Older scheduled snapshots are deleted." }),
+  ],
+  request: (vm, { every = 0, keep }) => update(vm, { snapshot_every_seconds: every, snapshot_keep: every ? keep : undefined }),
+});
+
+const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) => [
+  `every ${exactTime(every_seconds)}, keeping ${keep} `,
+  (failing || late) && badge(failing ? "failing" : "late", "bad"),
+  muted(saved ? ` last saved ${moment(saved)}` : " never saved", problem && `; ${problem}`),
+];
+
+export const safeguardFacts = [
+  { title: "Snapshots", cell: (vm) => vm.snapshot_schedule && scheduleCell(vm.snapshot_schedule) },
+];

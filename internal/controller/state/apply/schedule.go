@@ -1,0 +1,172 @@
+package apply
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// RunSchedules gives some schedules their turn, if that has come by the command's time. So a new leader needs to know nothing of the last one's.
+type RunSchedules struct{}
+
+const (
+	// SchedulesAtOnce bounds the work of one command.
+	SchedulesAtOnce = 64
+	// A schedule that has failed tries again after a pause that doubles, and one that waits looks again after the longest. Neither exceeds its interval.
+	firstRetry, longestRetry = 10 * time.Second, 5 * time.Minute
+)
+
+func (w *write) runSchedules(*RunSchedules) {
+	for _, due := range w.SchedulesToRun(w.at, SchedulesAtOnce) {
+		w.runSchedule(w.VM(due.Tenant, model.VMRef{ID: due.VM}))
+	}
+}
+
+// editSchedule passes over a VM that has none.
+func (w *write) editSchedule(v id.VM, edit func(*model.Schedule)) {
+	if was := w.Schedule(v); was != nil {
+		now := *was
+		if edit(&now); now != *was {
+			w.StoreSchedule(model.Diff[model.Schedule]{Before: was, After: &now})
+		}
+	}
+}
+
+func (w *write) runSchedule(v *model.VM) {
+	t := w.TenantEntry(v.Tenant)
+	wait := func(pause time.Duration, queued bool, why string) {
+		w.editSchedule(v.ID, func(s *model.Schedule) {
+			s.Turn, s.Queued = w.at.Add(min(pause, s.Every.Duration())), queued
+			if s.Failures == 0 {
+				s.Problem = why
+			}
+		})
+	}
+	switch {
+	case t.Suspension() != nil || v.DiskLost: // Nothing new is written, and snapshots would only push the earlier ones out.
+		w.editSchedule(v.ID, func(s *model.Schedule) { s.Since, s.Failures = w.at, 0 })
+		wait(longestRetry, false, "it rests while the tenant is suspended, or the VM has no data")
+	case !w.HostEntry(v.Host).TakesSnapshotWork():
+		w.failSchedule(v.ID, "the VM's host is down or lacks its store")
+	case v.NextDisk != 0 || !w.Disk(v.Disk).IsMade():
+		wait(firstRetry, false, "it waits until the VM's disk has been made, moved or replaced")
+	case w.IsBusyFor(v):
+		wait(longestRetry, true, "it waits for other snapshots on the VM's host")
+	default:
+		if err := w.takeSnapshot(t, v, "", true); err != nil {
+			w.failSchedule(v.ID, err.Message)
+			return
+		}
+		w.editSchedule(v.ID, func(s *model.Schedule) {
+			s.Due = s.NextSlot(w.at)
+			if s.Turn, s.Queued = s.Due, false; s.Failures == 0 {
+				s.Problem = ""
+			}
+		})
+	}
+}
+
+// failSchedule tells the trail only of the failure that makes the schedule a failing one.
+func (w *write) failSchedule(v id.VM, why string) {
+	w.editSchedule(v, func(s *model.Schedule) {
+		s.Due, s.Turn = min(s.Due, w.at), w.at.Add(timing.Backoff(firstRetry, s.Failures, min(longestRetry, s.Every.Duration())))
+		wasFailing := s.IsFailing()
+		s.Failures, s.Problem, s.Queued = s.Failures+1, why, false
+		if s.IsFailing() && !wasFailing {
+			w.toTell = append(w.toTell, tiding{s.Tenant, v, fmt.Sprintf("the scheduled snapshots of %s are failing: %s", v, why)})
+		}
+	})
+}
+
+// followSchedule comes before an edit is stored of a VM that has a schedule, or had one. A disk with other data is saved at once.
+func (w *write) followSchedule(was, now *model.VM) {
+	switch {
+	case now == nil || now.Safeguards.SnapshotEvery == 0:
+		w.StoreSchedule(model.Diff[model.Schedule]{Before: w.Schedule(was.ID)})
+	case was == nil || was.Safeguards.SnapshotEvery == 0:
+		first := &model.Schedule{VM: now.ID, Tenant: now.Tenant, Host: now.Host, Every: now.Safeguards.SnapshotEvery, Due: w.at, Turn: w.at, Since: w.at}
+		w.StoreSchedule(model.Diff[model.Schedule]{After: first})
+		w.followSaved(now.ID)
+	default:
+		w.editSchedule(now.ID, func(s *model.Schedule) {
+			if s.Every != now.Safeguards.SnapshotEvery || was.Host == now.Host && was.Disk != now.Disk {
+				s.Due, s.Since = min(s.Due, w.at), w.at
+			}
+			s.Host, s.Every = now.Host, now.Safeguards.SnapshotEvery
+			if s.Due <= w.at { // The edit may have removed what was in the way.
+				s.Turn = min(s.Turn, w.at)
+			}
+		})
+	}
+}
+
+// giveWay calls off a scheduled snapshot that is being taken, if an edit grows or replaces its disk.
+func (w *write) giveWay(was, now *model.VM) {
+	if was == nil || now == nil || was.DiskMiB == now.DiskMiB && (now.NextDisk == was.NextDisk || now.Transfer.Step != model.TransferStopping) {
+		return
+	}
+	if s := w.Capturing(now.ID); s != nil && s.Scheduled {
+		w.callOffScheduled(s)
+	}
+}
+
+func (w *write) callOffScheduled(taken *model.DiskSnapshot) {
+	w.toAdvance = append(w.toAdvance, taken.Host)
+	w.retireSnapshot(taken)
+	w.followSeries(taken)
+	w.toTell = append(w.toTell, tiding{taken.Tenant, taken.VM, fmt.Sprintf("call off the scheduled %s", taken)})
+	w.editSchedule(taken.VM, func(s *model.Schedule) { s.Due, s.Turn = min(s.Due, w.at), min(s.Turn, w.at.Add(firstRetry)) })
+}
+
+// followSaved follows any change of a VM's snapshots.
+func (w *write) followSaved(v id.VM) {
+	w.editSchedule(v, func(s *model.Schedule) {
+		if s.Saved = 0; w.NewestSound(v) != nil {
+			s.Saved = w.NewestSound(v).Created
+		}
+	})
+}
+
+// followScheduled follows the end of a scheduled snapshot's capture. Nothing else prunes, so older snapshots go only once a newer one is whole.
+func (w *write) followScheduled(taken *model.DiskSnapshot) {
+	of := w.Schedule(taken.VM)
+	if of == nil {
+		return
+	}
+	if taken.State == model.SnapshotFailed {
+		w.failSchedule(taken.VM, taken.Problem)
+		return
+	}
+	w.editSchedule(taken.VM, func(s *model.Schedule) { s.Failures, s.Problem = 0, "" })
+	keep := int(w.VM(of.Tenant, model.VMRef{ID: of.VM}).Safeguards.Keep)
+	for _, old := range w.Prunable(taken.VM, keep) {
+		w.retireSnapshot(old)
+		w.followSeries(old)
+		w.toTell = append(w.toTell, tiding{old.Tenant, old.VM, fmt.Sprintf("prune %s", old)})
+	}
+}
+
+// wakeQueued follows the end of any capture on a host. Of each tenant, the schedule that has waited longest gets a turn, in that order.
+func (w *write) wakeQueued(h id.Host) {
+	var woken []*model.Schedule
+	tenants := map[id.Tenant]bool{}
+	for s := range w.SchedulesAt(h, w.at) {
+		if s.Queued && !tenants[s.Tenant] && len(woken) < 2 {
+			woken, tenants[s.Tenant] = append(woken, s), true
+		}
+	}
+	for _, s := range woken {
+		w.editSchedule(s.VM, func(s *model.Schedule) { s.Turn = s.Due })
+	}
+}
+
+// wakeSchedulesAt follows a host's return, so that its VMs are saved without waiting out their pauses.
+func (w *write) wakeSchedulesAt(h id.Host) {
+	for _, s := range slices.Collect(w.SchedulesAt(h, w.at)) {
+		w.editSchedule(s.VM, func(s *model.Schedule) { s.Turn = min(s.Turn, w.at.Add(time.Second)) })
+	}
+}

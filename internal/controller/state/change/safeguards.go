@@ -1,0 +1,76 @@
+package change
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+)
+
+// SafeguardsPatch sets the fields that are not nil. Times are in seconds.
+type SafeguardsPatch struct {
+	// SnapshotEvery ends the schedule if it is zero. Its snapshots then stay.
+	SnapshotEvery *int `cbor:"1,keyasint,omitzero"`
+	Keep          *int `cbor:"2,keyasint,omitzero"`
+}
+
+// isZeroOrWithin takes seconds.
+func isZeroOrWithin(given *int, least, most time.Duration) bool {
+	return given == nil || *given == 0 || *given >= int(least/time.Second) && *given <= int(most/time.Second)
+}
+
+func (p *SafeguardsPatch) check() *model.Error {
+	switch {
+	case p == nil:
+	case !isZeroOrWithin(p.SnapshotEvery, model.ShortestSnapshotInterval, model.LongestSnapshotInterval):
+		return model.Refuse(model.CodeInvalid, "snapshot_every_seconds", "the time between snapshots must be from a minute to a year")
+	case p.Keep != nil && (*p.Keep < 1 || *p.Keep > model.MaxKeep):
+		return model.Refuse(model.CodeInvalid, "snapshot_keep", "a schedule keeps from 1 to %d snapshots", model.MaxKeep)
+	}
+	return nil
+}
+
+// safeguard applies a patch, which may be nil, to a VM of the draft.
+func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
+	if err := p.check(); err != nil || p == nil {
+		return err
+	}
+	g := v.Safeguards
+	if p.SnapshotEvery != nil {
+		g.SnapshotEvery = model.Seconds(*p.SnapshotEvery)
+	}
+	switch {
+	case g.SnapshotEvery == 0 && p.Keep != nil:
+		return model.Refuse(model.CodeInvalid, "snapshot_keep", "the VM has no schedule whose snapshots it could keep; say how often to take them")
+	case g.SnapshotEvery == 0:
+		g.Keep = 0
+	case p.Keep != nil:
+		g.Keep = uint8(*p.Keep)
+	default:
+		g.Keep = cmp.Or(g.Keep, model.DefaultKeep)
+	}
+	if g.SnapshotEvery != 0 && g != v.Safeguards {
+		if err := ed.checkMaySchedule(v); err != nil {
+			return err
+		}
+	}
+	v.Safeguards = g
+	return nil
+}
+
+// checkMaySchedule holds the token to the VM's earlier snapshots too, since the schedule acts on those.
+func (ed *Editor) checkMaySchedule(v *model.VM) *model.Error {
+	if !v.HasDisk() {
+		return model.Refuse(model.CodeInvalid, "snapshot_every_seconds", "only a VM with an image has a disk to take snapshots of")
+	}
+	if ed.base.Repository().Version == 0 {
+		return store.NoRepository()
+	}
+	for _, s := range ed.base.SnapshotsOfVM(v.ID) {
+		if _, err := ed.base.SnapshotFor(ed.scope, v.Tenant, model.SnapshotRef{ID: s.ID}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

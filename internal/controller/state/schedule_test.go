@@ -1,0 +1,158 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+func safeguard(name string, p change.SafeguardsPatch) change.Edit {
+	return change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{Name: name}, Safeguards: &p}}
+}
+
+func hourly(name string, keep int) change.Edit {
+	return safeguard(name, change.SafeguardsPatch{SnapshotEvery: new(3600), Keep: &keep})
+}
+
+func (f *fixture) schedule(name string) *model.Schedule { return f.Schedule(f.vm(name).ID) }
+
+// turn goes on to a VM's next turn, under a leader that has only the saved state. It returns the snapshot that is then being taken.
+func (f *fixture) turn(name string) *model.DiskSnapshot {
+	f.Live, f.now = reload(f.t, f.Live), max(f.now, f.schedule(name).Turn)
+	f.must(apply.Command{RunSchedules: &apply.RunSchedules{}})
+	return f.Capturing(f.vm(name).ID)
+}
+
+// saved lists the VM's snapshots that are ready, oldest first.
+func (f *fixture) saved(name string) (names []string) {
+	for _, s := range f.SnapshotsOfVM(f.vm(name).ID) {
+		if s.State == model.SnapshotReady {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+func (f *fixture) save(name string) string {
+	s := f.turn(name)
+	f.ends(s, "")
+	return s.Name
+}
+
+func (f *fixture) troubled() int { return len(slices.Collect(f.TroubledSchedules(f.now))) }
+
+func TestAScheduleTakesASnapshotInEachIntervalAndPrunesOnlyItsOwn(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("by-hand")
+	f.change(hourly("db", 2))
+	var taken []string
+	for last := f.now; len(taken) < 5; last = f.now {
+		taken = append(taken, f.save("db"))
+		equal(t, "it came within the hour, and nothing is late", f.now.Sub(last) <= time.Hour+time.Second && f.troubled() == 0, true)
+	}
+	equal(t, "what is kept", fmt.Sprint(f.saved("db")), fmt.Sprint([]string{"by-hand", taken[3], taken[4]}))
+	equal(t, "the turns that are due", len(f.SchedulesToRun(f.now, 9)), 0)
+	f.change(safeguard("db", change.SafeguardsPatch{SnapshotEvery: new(0)}))
+	equal(t, "the schedules and snapshots after its end", fmt.Sprint(f.ScheduleCount(), len(f.saved("db"))), "0 3")
+}
+
+func TestAFailingScheduleIsShownAndPrunesNothing(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 1))
+	good := f.save("db")
+	for attempt := range 30 {
+		f.ends(f.turn("db"), "the repository is full")
+		equal(t, "it is failing", f.troubled(), min(attempt, 1))
+	}
+	s := f.schedule("db")
+	equal(t, "its state", fmt.Sprint(f.saved("db"), s.Problem, s.LateAt() <= f.now), fmt.Sprint([]string{good}, "the repository is full", true))
+	next := f.save("db")
+	equal(t, "once it is mended", fmt.Sprint(f.saved("db"), f.troubled(), f.schedule("db").Problem), fmt.Sprint([]string{next}, 0, ""))
+}
+
+func TestPruningCountsNoDamagedSnapshotAndSparesOneThatIsRead(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 2))
+	first, second := f.save("db"), f.save("db")
+	f.change(createFrom("copy", first))
+	third := f.save("db")
+	equal(t, "what is kept", fmt.Sprint(f.saved("db")), fmt.Sprint([]string{first, second, third}))
+	s := f.turn("db")
+	report := blame(s, 0)
+	report.Status.Failure, report.Status.Stored.Sum, report.Status.Stored.ParentDamaged = "", model.HashToken("x"), true
+	f.must(apply.Command{SnapshotReports: []model.SnapshotReport{report}})
+	equal(t, "what is kept while only one is sound", len(f.saved("db")), 4)
+}
+
+func TestSchedulesTakeTurnsOnAHostAndSpreadOverTheInterval(t *testing.T) {
+	f := snapshotFixture(t)
+	f.must(apply.Command{CordonHost: &apply.CordonHost{Host: f.hostIDs[1], Cordoned: true}})
+	f.runGuest("web")
+	f.change(hourly("db", 1), hourly("web", 1))
+	db := f.turn("db")
+	equal(t, "web waits", f.schedule("web").Queued && f.Capturing(f.vm("web").ID) == nil, true)
+	f.ends(db, "")
+	equal(t, "its turn has come", f.schedule("web").Turn <= f.now, true)
+	f.save("web")
+
+	var perTenth [10]int
+	for v := range 10_000 {
+		s := model.Schedule{VM: f.vm("db").ID + id.VM(v), Every: 3600}
+		perTenth[s.NextSlot(f.now).Sub(f.now+1)/(6*time.Minute)]++
+	}
+	equal(t, "the load is even", slices.Max(perTenth[:]) < 1100, true)
+}
+
+func TestAScheduledSnapshotGivesWayToItsOwner(t *testing.T) {
+	for _, ask := range []func(*fixture){
+		func(f *fixture) {
+			f.change(change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{Name: "db"}, DiskMiB: 200}})
+		},
+		func(f *fixture) { f.takeSnapshot("by-hand") },
+	} {
+		f := snapshotFixture(t)
+		f.change(hourly("db", 1))
+		s := f.turn("db")
+		ask(f)
+		equal(t, "its state", f.FindSnapshot(s.ID).State, model.SnapshotDeleting)
+		equal(t, "it is owed again, and has not failed", f.schedule("db").Due <= f.now && f.schedule("db").Failures == 0, true)
+	}
+}
+
+func TestAScheduleOutlastsItsHostsAbsenceAndEndsWithItsVM(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 1))
+	f.save("db")
+	db := model.Asset{Tenant: f.tenant, VM: f.vm("db").ID}
+	f.lose(f.hostIDs[0])
+	f.turn("db")
+	f.turn("db")
+	equal(t, "it says why it fails", f.troubled() == 1 && strings.Contains(f.schedule("db").Problem, "host is down"), true)
+	before := f.Freeze()
+	f.change(change.Edit{DeleteVM: &model.VMRef{Name: "db"}})
+	equal(t, "the schedules", f.ScheduleCount(), 0)
+	equal(t, "what its snapshot is billed as", fmt.Sprint(slices.Collect(f.Assets()), f.Holding(db).Name, f.Holding(db).Holds), fmt.Sprint([]model.Asset{db}, "db", model.Holds{model.HeldSnapshotMiB: 10}))
+	equal(t, "what it was billed as before", before.Holding(db).Holds[model.HeldSnapshotMiB], 10)
+	before = f.Freeze()
+	f.must(f.deletion(f.SnapshotsOfVM(db.VM)[0].Name))
+	equal(t, "what the deletion touches", fmt.Sprint(f.TouchedSince(before, func(id.Host) bool { return false }), f.Holding(db).Holds), fmt.Sprint([]model.Asset{db}, model.Holds{}))
+}
+
+func TestABadScheduleIsRefusedWithItsCause(t *testing.T) {
+	f := snapshotFixture(t)
+	f.refused(f.edits(safeguard("db", change.SafeguardsPatch{SnapshotEvery: new(59)})), model.CodeInvalid, "from a minute")
+	f.refused(f.edits(safeguard("db", change.SafeguardsPatch{SnapshotEvery: new(1<<32 + 3600)})), model.CodeInvalid, "from a minute")
+	f.refused(f.edits(safeguard("db", change.SafeguardsPatch{Keep: new(3)})), model.CodeInvalid, "no schedule")
+	f.refused(f.edits(hourly("db", 0)), model.CodeInvalid, "from 1 to")
+	f.refused(f.edits(hourly("db", 257)), model.CodeInvalid, "from 1 to")
+	bare := guestFixture(t)
+	bare.runGuest("db")
+	bare.refused(bare.edits(hourly("db", 1)), model.CodeConflict, "no place for snapshots")
+}

@@ -1,0 +1,137 @@
+package disks
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// The promises of schedules.
+const (
+	PrunedWithCare Promise = "A schedule prunes only its own snapshots, and only those that enough sound ones follow"
+	SavedOnTime    Promise = "Once the faults end, every scheduled VM is saved in each interval"
+)
+
+const snapshotInterval = 5 * time.Minute
+
+// RunWithSchedules is RunWithSnapshots for VMs whose snapshots the log takes and prunes.
+func RunWithSchedules(seed uint64, trace func(string)) Outcome {
+	w := newWorld(seed, trace)
+	w.nameRepository()
+	for round := 0; round < 8 && w.Violation == ""; round++ {
+		w.scheduleOne()
+		w.passIntervals(1)
+		if w.IntN(4) == 0 {
+			w.holdASnapshot()
+		}
+		w.passIntervals(w.IntN(3))
+		for range w.IntN(100) {
+			if w.step(); w.IntN(10) == 0 {
+				w.runSchedules(snapshotInterval / 4)
+			}
+		}
+	}
+	w.checkSchedules()
+	w.checkSnapshotsRecover()
+	w.endTasks()
+	return w.Outcome
+}
+
+func (w *world) nameRepository() {
+	w.objects = map[string]string{}
+	w.apply(apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/snapshots"}}})
+	w.settle()
+}
+
+func (w *world) endTasks() {
+	for _, t := range w.tasks {
+		t.advance(math.MaxInt, errRepositoryDown)
+	}
+}
+
+func (w *world) safeguard(v *model.VM, p change.SafeguardsPatch) {
+	w.edit(v, "safeguard", change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: v.ID}, Safeguards: &p}})
+}
+
+// scheduleOne keeps few snapshots, so that pruning meets the other requests.
+func (w *world) scheduleOne() {
+	if len(w.vms()) < 3 {
+		w.create(pick(w, w.tenants), 0)
+	}
+	if v := pick(w, w.vms()); v != nil {
+		w.safeguard(v, change.SafeguardsPatch{SnapshotEvery: new(int(snapshotInterval / time.Second)), Keep: new(1 + w.IntN(2))})
+	}
+}
+
+// holdASnapshot creates a VM of one, and stops it before its disk is made.
+func (w *world) holdASnapshot() {
+	if s := pick(w, w.snapshots()); s != nil {
+		w.created++
+		twin := &model.VM{Tenant: s.Tenant, Name: fmt.Sprint("twin-", w.created)}
+		if w.edit(twin, "create from a snapshot", change.Edit{CreateVM: &change.CreateVM{Name: twin.Name, Snapshot: model.SnapshotRef{ID: s.ID}}}) {
+			w.edit(w.log.VM(s.Tenant, model.VMRef{Name: twin.Name}), "stop", change.Edit{StopVM: &model.VMRef{Name: twin.Name}})
+		}
+	}
+}
+
+// runSchedules lets some time pass first.
+func (w *world) runSchedules(after time.Duration) {
+	w.now = w.now.Add(after)
+	if w.log.SchedulesToRun(model.TimeOf(w.now), 1) != nil {
+		w.apply(apply.Command{RunSchedules: &apply.RunSchedules{}})
+	}
+}
+
+// passIntervals has guests write, and hosts work with no new fault.
+func (w *world) passIntervals(n int) {
+	for range n * int(snapshotInterval/time.Minute) {
+		w.runSchedules(0)
+		pick(w, w.hosts).guestsWrite()
+		w.rest(1)
+	}
+}
+
+// checkPruned follows a host's report, by which nobody has asked for a deletion.
+func (w *world) checkPruned(before *store.View) {
+	for _, s := range before.AllSnapshots() {
+		if now := w.log.FindSnapshot(s.ID); s.State != model.SnapshotReady || now != nil && now.State == s.State {
+			continue
+		}
+		w.saw("a snapshot is pruned", s.ID)
+		w.truth.deleted[s.ID] = true
+		later := slices.DeleteFunc(w.log.SnapshotsOfVM(s.VM), func(other *model.DiskSnapshot) bool {
+			return other.Version <= s.Version || other.State != model.SnapshotReady || other.Problem != ""
+		})
+		isRead := slices.ContainsFunc(w.log.AllDisks(), func(d *model.Disk) bool { return d.ReadsSnapshot() && d.Snapshot == s.ID })
+		if keep := int(w.log.FindVM(s.VM).Safeguards.Keep); !s.Scheduled || len(later) < keep || isRead {
+			w.fail(PrunedWithCare, "%s is pruned, with %d of %d later ones; a disk is being made of it: %v", s, len(later), keep, isRead)
+		}
+	}
+}
+
+// checkSchedules allows each VM the longest pause after a failure, and a turn behind each of the others.
+func (w *world) checkSchedules() {
+	w.settle()
+	w.repositoryDown = true
+	w.passIntervals(2)
+	w.repositoryDown = false
+	w.passIntervals(2 + len(w.vms()))
+	mended := model.TimeOf(w.now)
+	w.passIntervals(2 + len(w.vms()))
+	for _, v := range w.vms() {
+		if v.Safeguards.SnapshotEvery == 0 || v.Reported != vm.Running || w.log.Disk(v.Disk).Fault != "" {
+			continue
+		}
+		w.saw("a schedule is checked", v.Name)
+		if newest := w.log.NewestSound(v.ID); newest == nil || newest.Created < mended {
+			w.fail(SavedOnTime, "%s has only %v, and the schedule %+v", v.Name, newest, w.log.Schedule(v.ID))
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func TestABadScheduleIsRefusedInThePlan(t *testing.T) {
+	w := newWorkspace(t)
+	w.fails("plan", vmCalled("db", "db", `snapshot_every = "often"`), "at least a minute")
+	w.fails("plan", vmCalled("db", "db", `snapshot_keep = 3`), "needs snapshot_every")
+	w.fails("plan", vmCalled("db", "db", `snapshot_every = "1h"`), "only a VM with an image")
+}
+
+func TestAScheduleIsSentOnlyIfItDiffersFromWhatWasRead(t *testing.T) {
+	wanted := vm{SnapshotEvery: types.StringValue("60m")}
+	for sent, held := range map[string]*client.SnapshotSchedule{
+		`{}`:                   {EverySeconds: 3600, Keep: 24},
+		`{"snapshot_keep":24}`: {EverySeconds: 3600, Keep: 5},
+		`{"snapshot_every_seconds":3600,"snapshot_keep":24}`: nil,
+	} {
+		read := wanted
+		read.readSafeguards(nil, &client.VM{SnapshotSchedule: held})
+		if got := string(must(json.Marshal(wanted.safeguards(&read)))); got != sent || read.SnapshotEvery.Equal(wanted.SnapshotEvery) == (held == nil) {
+			t.Errorf("with %+v it reads %v, and sends %s", held, read.SnapshotEvery, got)
+		}
+	}
+}

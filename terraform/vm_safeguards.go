@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hashicorp/terraform-plugin-framework/types"
+	prometheus "github.com/prometheus/common/model"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/when"
+)
+
+// defaultKeep is the cluster's.
+const defaultKeep = 24
+
+// secondsIn is zero for a time that is null, unknown or refused by checkSafeguards.
+func secondsIn(text types.String) int {
+	d, _ := when.Duration(text.ValueString())
+	return int(d / time.Second)
+}
+
+// timeText keeps the configuration's spelling of a time that has not changed.
+func timeText(was types.String, seconds int) types.String {
+	switch seconds {
+	case secondsIn(was):
+		return was
+	case 0:
+		return types.StringNull()
+	}
+	return types.StringValue(prometheus.Duration(time.Duration(seconds) * time.Second).String())
+}
+
+func checkTime(attribute string, text types.String) error {
+	if !text.IsNull() && !text.IsUnknown() && secondsIn(text) < 60 {
+		return fmt.Errorf("%s takes a time of at least a minute, such as 15m, 1h or 1d, and not %s", attribute, text)
+	}
+	return nil
+}
+
+func (v *vm) checkSafeguards() error {
+	if v.SnapshotEvery.IsNull() && !v.SnapshotKeep.IsNull() {
+		return errors.New("snapshot_keep needs snapshot_every")
+	}
+	return checkTime("snapshot_every", v.SnapshotEvery)
+}
+
+func (v *vm) keep() int {
+	if v.SnapshotKeep.IsNull() || v.SnapshotKeep.IsUnknown() {
+		return defaultKeep
+	}
+	return int(v.SnapshotKeep.ValueInt64())
+}
+
+// safeguards has what differs from the VM as it was, which is the zero value for a new one.
+func (v *vm) safeguards(was *vm) (g client.Safeguards) {
+	every := secondsIn(v.SnapshotEvery)
+	if every != secondsIn(was.SnapshotEvery) && !v.SnapshotEvery.IsUnknown() {
+		g.SnapshotEverySeconds = &every
+	}
+	if every != 0 && (g.SnapshotEverySeconds != nil || v.keep() != was.keep()) {
+		g.SnapshotKeep = new(v.keep())
+	}
+	return g
+}
+
+func (v *vm) readSafeguards(c *call, held *client.VM) {
+	s := cmp.Or(held.SnapshotSchedule, new(client.SnapshotSchedule))
+	v.SnapshotEvery = timeText(v.SnapshotEvery, s.EverySeconds)
+	if s.Keep == 0 {
+		v.SnapshotKeep = types.Int64Null()
+	} else if s.Keep != v.keep() {
+		v.SnapshotKeep = types.Int64Value(int64(s.Keep))
+	}
+	if s.Late || s.Failing {
+		c.warn("A VM's snapshots are late", "VM %s is not being saved on time: %s", held.Name, cmp.Or(s.Problem, "its last snapshot takes too long"))
+	}
+}
