@@ -22,6 +22,7 @@ const (
 	CodeQuota           Code = "quota_exceeded"         // 409
 	CodeNoCapacity      Code = "no_capacity"            // 409: no host has room
 	CodeNoAddress       Code = "no_address"             // 409: every address is taken or waits for reuse
+	CodeProtected       Code = "protected"              // 409: it would delete a protected VM, or that VM's data
 	CodeWouldLoseDisks  Code = "would_lose_disks"       // 409: a disk cannot be copied, so only a move that discards it is possible
 	CodeHostUnreachable Code = "host_unreachable"       // 409: the VM's host did not answer
 	CodeVMFailed        Code = "vm_failed"              // 409: committed, but a VM did not come up

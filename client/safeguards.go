@@ -4,8 +4,9 @@ import "time"
 
 // Safeguards are what a VM's owner asks for against the loss of its data. A field that is nil stays as it is.
 type Safeguards struct {
-	SnapshotEverySeconds *int `json:"snapshot_every_seconds,omitempty" doc:"Take a snapshot now, and then this often: from a minute to a year. Zero ends the schedule, and leaves its snapshots."`
-	SnapshotKeep         *int `json:"snapshot_keep,omitempty" doc:"How many sound snapshots the schedule keeps, from 1 to 180. A new schedule keeps 24. Those taken by hand are never pruned."`
+	SnapshotEverySeconds *int  `json:"snapshot_every_seconds,omitempty" doc:"Take a snapshot now, and then this often: from a minute to a year. Zero ends the schedule, and leaves its snapshots."`
+	SnapshotKeep         *int  `json:"snapshot_keep,omitempty" doc:"How many sound snapshots the schedule keeps, from 1 to 180. A new schedule keeps 24. Those taken by hand are never pruned."`
+	Protect              *bool `json:"protect,omitempty" doc:"Refuse to delete the VM or its tenant, and to reset, replace or discard its disk, until this is lifted."`
 }
 
 // SnapshotSchedule takes and prunes a VM's snapshots.

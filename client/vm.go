@@ -70,6 +70,7 @@ type VM struct {
 	Created         time.Time         `json:"created"`
 	ETag            string            `json:"etag" doc:"For If-Match on this VM's routes."`
 
+	Protected        bool              `json:"protected,omitempty" doc:"It cannot be deleted, nor its disk be reset, replaced or discarded."`
 	SnapshotSchedule *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 }
 

@@ -90,7 +90,7 @@ type deletePlanner interface {
 	planDelete(context.Context, *call) error
 }
 
-var _ = []deletePlanner{(*group)(nil), (*ruleSet)(nil), (*groupPolicy)(nil), (*blocklist)(nil), (*formerBlocks)(nil)}
+var _ = []deletePlanner{(*vm)(nil), (*group)(nil), (*ruleSet)(nil), (*groupPolicy)(nil), (*blocklist)(nil), (*formerBlocks)(nil)}
 
 // neverReplaced is a model that an update can take anywhere, while a destroy and a create would pass through a state that neither configuration has.
 // Its refresh finds whatever a write has done.

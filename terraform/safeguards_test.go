@@ -30,3 +30,22 @@ func TestAScheduleIsSentOnlyIfItDiffersFromWhatWasRead(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPlanDestroysAProtectedVM(t *testing.T) {
+	w := newWorkspace(t)
+	protected := vmCalled("db", "db", "protect = true")
+	w.apply(protected)
+	first := w.vm("db").ID
+	w.fails("plan", "", "VM db is protected")
+	w.fails("plan", vmCalled("db", "db", `user_data = "other"`), "VM db is protected")
+	w.write(protected)
+	w.tofu("taint", "palisade_vm.db")
+	w.fails("plan", protected, "VM db is protected")
+	w.tofu("untaint", "palisade_vm.db")
+	if w.vm("db").ID != first || !w.vm("db").Protected {
+		t.Errorf("the VM is now %+v", w.vm("db"))
+	}
+	w.apply(vmCalled("db", "db", "protect = false"))
+	w.apply("")
+	w.isBare()
+}

@@ -48,6 +48,7 @@ type vm struct {
 
 	SnapshotEvery types.String `tfsdk:"snapshot_every"`
 	SnapshotKeep  types.Int64  `tfsdk:"snapshot_keep"`
+	Protect       types.Bool   `tfsdk:"protect"`
 }
 
 func (*vm) schema() schema.Schema {
@@ -92,6 +93,7 @@ func (*vm) schema() schema.Schema {
 
 			"snapshot_every": schema.StringAttribute{Optional: true, Description: "How often to take a snapshot of its disk, such as 1h. Those outlive the VM, and no destroy deletes them."},
 			"snapshot_keep":  schema.Int64Attribute{Optional: true, Description: "How many of those to keep. Default: 24."},
+			"protect":        schema.BoolAttribute{Optional: true, Description: "While the VM has this, a plan that would destroy or replace it fails. Lift it in an apply of its own."},
 		},
 	}
 }

@@ -195,6 +195,9 @@ func (v *vm) checkCreate(ctx context.Context, p *planning) error {
 func (v *vm) checkReplacement(ctx context.Context, p *planning, target client.VMID) error {
 	old := outgoing{ID: target}
 	if held, err := p.VM(ctx, target); err == nil { // Otherwise the dry run says what is wrong.
+		if err := checkNotProtected(held); err != nil {
+			return err
+		}
 		old = outgoingOf(held)
 	}
 	err := v.tryCreate(ctx, p, old.makeWay())

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -63,6 +64,9 @@ func (v *vm) safeguards(was *vm) (g client.Safeguards) {
 	if every != 0 && (g.SnapshotEverySeconds != nil || v.keep() != was.keep()) {
 		g.SnapshotKeep = new(v.keep())
 	}
+	if v.Protect.ValueBool() != was.Protect.ValueBool() && !v.Protect.IsUnknown() {
+		g.Protect = new(v.Protect.ValueBool())
+	}
 	return g
 }
 
@@ -74,7 +78,32 @@ func (v *vm) readSafeguards(c *call, held *client.VM) {
 	} else if s.Keep != v.keep() {
 		v.SnapshotKeep = types.Int64Value(int64(s.Keep))
 	}
+	if held.Protected != v.Protect.ValueBool() {
+		v.Protect = trueOrNull(held.Protected)
+	}
 	if s.Late || s.Failing {
 		c.warn("A VM's snapshots are late", "VM %s is not being saved on time: %s", held.Name, cmp.Or(s.Problem, "its last snapshot takes too long"))
 	}
+}
+
+// checkNotProtected goes by the cluster, since the state may be older than the protection. A replacement's destroy only stops a VM, so the cluster would allow that.
+func checkNotProtected(held *client.VM) error {
+	if held.Protected {
+		return fmt.Errorf("VM %s is protected, and this would destroy it with its disk: if you mean that, first apply protect = false by itself, or run: palisade vm update %s --protect=false", held.Name, held.ID)
+	}
+	return nil
+}
+
+func (v *vm) planDelete(ctx context.Context, c *call) error {
+	if v.isUnanswered() {
+		return nil
+	}
+	held, err := c.VM(ctx, v.id())
+	switch {
+	case isMissing(err):
+		return nil
+	case err != nil:
+		return err
+	}
+	return checkNotProtected(held)
 }

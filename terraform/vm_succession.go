@@ -93,6 +93,9 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 	if err != nil {
 		return err
 	}
+	if err := checkNotProtected(held); err != nil {
+		return err
+	}
 	if successor.Name == "" {
 		return errors.New("the name of this VM's replacement is not known yet, so its disk could not be kept until that is made: " +
 			"give the resource create_before_destroy = true in its lifecycle, or first apply what the name depends on, with -target")
@@ -161,7 +164,8 @@ func (v *vm) succeed(ctx context.Context, c *call, old *client.VM, outcome error
 	}
 	if client.CodeOf(outcome) == client.CodeVMFailed {
 		rename := client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: &old.Name}}}
-		if _, err := c.submit(ctx, client.Edit{DeleteVM: v.id()}, rename); err == nil {
+		lift := client.Edit{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: client.VMPatch{Safeguards: client.Safeguards{Protect: new(false)}}}} // It has never run.
+		if _, err := c.submit(ctx, lift, client.Edit{DeleteVM: v.id()}, rename); err == nil {
 			v.Address = types.StringValue(old.Address)
 			return v.keepPredecessor(old.ID, outcome)
 		}

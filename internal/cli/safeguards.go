@@ -36,6 +36,7 @@ func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
 	f := cmd.Flags()
 	f.Var(&every, "snapshot-every", "take a snapshot this often, such as 1h, or off")
 	keep := f.Int("keep", 0, "how many scheduled snapshots to keep (24 for a new schedule)")
+	protect := f.Bool("protect", false, "refuse to delete it, or to reset or replace its disk; --protect=false lifts that")
 	return func() (g client.Safeguards, _ error) {
 		if f.Changed("snapshot-every") {
 			g.SnapshotEverySeconds = every.seconds()
@@ -43,11 +44,17 @@ func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
 		if f.Changed("keep") {
 			g.SnapshotKeep = keep
 		}
+		if f.Changed("protect") {
+			g.Protect = protect
+		}
 		return g, nil
 	}
 }
 
 func drawSafeguards(t Table, v *client.VM) {
+	if v.Protected {
+		t.Row("protected", "yes")
+	}
 	if s := v.SnapshotSchedule; s != nil {
 		t.Row("snapshots", fmt.Sprintf("every %s, keeping %d", inWords(s.EverySeconds), s.Keep))
 		if s.Saved.IsZero() {

@@ -152,6 +152,7 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 		HostName         string
 		Created          time.Time
 		ETag             string
+		Protected        bool
 		SnapshotSchedule *client.SnapshotSchedule
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
@@ -350,6 +351,11 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 	b = append(b, `"etag":`...)
 	b = appendString(b, v.ETag)
 	b = append(b, ',')
+	if v.Protected {
+		b = append(b, `"protected":`...)
+		b = strconv.AppendBool(b, bool(v.Protected))
+		b = append(b, ',')
+	}
 	if v.SnapshotSchedule != nil {
 		b = append(b, `"snapshot_schedule":`...)
 		if v.SnapshotSchedule == nil {

@@ -8,6 +8,7 @@ import (
 )
 
 func addSafeguards(out *client.VM, c *frame.Caller, st *store.View, v *model.VM) {
+	out.Protected = v.Safeguards.Protected
 	if v.Safeguards.SnapshotEvery == 0 {
 		return
 	}

@@ -20,6 +20,19 @@ export const setBackups = defineAction("set-backups", {
   request: (vm, { every = 0, keep }) => update(vm, { snapshot_every_seconds: every, snapshot_keep: every ? keep : undefined }),
 });
 
+const protection = (label, protect, about) => defineAction(protect ? "protect-vm" : "unprotect-vm", {
+  label,
+  slot: "protection",
+  allowed: (vm) => mayEditVM(vm) && Boolean(vm.protected) !== protect,
+  load: readVM,
+  title: (vm) => `${label} ${vm.name}`,
+  about: () => about,
+  request: (vm) => update(vm, { protect }),
+});
+
+export const protectVM = protection("Protect", true, "Nobody can then delete it, or reset or replace its disk, until that is lifted.");
+export const unprotectVM = protection("Unprotect", false, "It can then be deleted, and its disk be reset or replaced.");
+
 const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) => [
   `every ${exactTime(every_seconds)}, keeping ${keep} `,
   (failing || late) && badge(failing ? "failing" : "late", "bad"),
@@ -27,5 +40,6 @@ const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) =>
 ];
 
 export const safeguardFacts = [
+  { title: "Protection", cell: (vm) => vm.protected && badge("protected", "good") },
   { title: "Snapshots", cell: (vm) => vm.snapshot_schedule && scheduleCell(vm.snapshot_schedule) },
 ];

@@ -127,7 +127,7 @@ export const blankDisk = defineAction("reset-disk", {
 export const deleteVM = defineAction("delete-vm", {
   label: "Delete",
   danger: true,
-  allowed: mayEditVM,
+  allowed: (vm) => mayEditVM(vm) && !vm.protected,
   load: readVM,
   title: (vm) => `Delete VM ${vm.name}`,
   about: (vm) => `This destroys the VM and its disk for good, and gives up the address ${vm.address}. Its snapshots are kept.`,

@@ -18,6 +18,11 @@ func (w *write) drainHost(h *store.HostEntry, c *DrainHost) *model.Error {
 		w.awaitDrain(h, c.Maintenance)
 		return nil
 	}
+	if c.LoseDisks {
+		if err := w.checkNoneProtected(vms); err != nil {
+			return err
+		}
+	}
 	copied := func(v *model.VM) bool { return !c.LoseDisks && w.TakesDiskAlong(v) }
 	resumed := func(v *model.VM) bool { return copied(v) && w.IsBoundForLiveHost(v) && !w.WouldShutDown(v, c.Live) }
 	toPlace := slices.DeleteFunc(slices.Clone(vms), resumed)
@@ -76,6 +81,19 @@ func (w *write) checkAllCopyable(vms []*model.VM, live bool) *model.Error {
 		if err := w.CheckCopyable(v, name, live); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (w *write) checkNoneProtected(vms []*model.VM) *model.Error {
+	var names []string
+	for _, v := range vms {
+		if v.Safeguards.Protected && w.TakesDiskAlong(v) {
+			names = append(names, w.TenantEntry(v.Tenant).Name+"/"+v.Name)
+		}
+	}
+	if names != nil {
+		return model.Refuse(model.CodeProtected, "", "the disks of protected VMs cannot be discarded until that is lifted: %s", model.ListNames(names, len(names)))
 	}
 	return nil
 }

@@ -5106,6 +5106,7 @@ func appendPackedChangeSafeguardsPatch(b []byte, x *change.SafeguardsPatch) []by
 	var has1 uint64
 	has1 |= pack.Bit(x.SnapshotEvery != nil, 0)
 	has1 |= pack.Bit(x.Keep != nil, 1)
+	has1 |= pack.Bit(x.Protected != nil, 2)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.SnapshotEvery)))
@@ -5113,11 +5114,14 @@ func appendPackedChangeSafeguardsPatch(b []byte, x *change.SafeguardsPatch) []by
 	if has1&(1<<1) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.Keep)))
 	}
+	if has1&(1<<2) != 0 {
+		b = pack.AppendNumber(b, pack.Bit(bool((*x.Protected)), 0))
+	}
 	return b
 }
 
 func readPackedChangeSafeguardsPatch(r *pack.Reader, x *change.SafeguardsPatch) {
-	has1 := r.Mask(2)
+	has1 := r.Mask(3)
 	if has1&(1<<0) != 0 {
 		x.SnapshotEvery = new(int)
 		(*x.SnapshotEvery) = int(r.Number())
@@ -5125,6 +5129,10 @@ func readPackedChangeSafeguardsPatch(r *pack.Reader, x *change.SafeguardsPatch) 
 	if has1&(1<<1) != 0 {
 		x.Keep = new(int)
 		(*x.Keep) = int(r.Number())
+	}
+	if has1&(1<<2) != 0 {
+		x.Protected = new(bool)
+		(*x.Protected) = r.Mask(1) != 0
 	}
 }
 
@@ -5962,8 +5970,9 @@ var (
 	_ = struct {
 		SnapshotEvery *int
 		Keep          *int
+		Protected     *bool
 	}(change.SafeguardsPatch{})
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x55e8567e
+const PackedLayout = 0x2681b6e5

@@ -21,6 +21,9 @@ func (w *write) deleteTenant(c *DeleteTenant) *model.Error {
 	if n := len(w.LiveSnapshots(t.ID)); c.IfEmpty && n > 0 {
 		return model.Refuse(model.CodeInUse, "tenant", "tenant %s has snapshots (%d)", t.Name, n)
 	}
+	if v := t.FirstProtected(); v != nil {
+		return v.CheckNotProtected("be deleted with its tenant")
+	}
 	if !t.IsBeingDeleted() && t.Usage.VMs <= model.SweptAtOnce {
 		w.removeTenant(t)
 		return nil

@@ -20,6 +20,9 @@ func (ref *deleteVMEdit) apply(ed *Editor) *model.Error {
 	if err != nil {
 		return err
 	}
+	if err := v.CheckNotProtected("be deleted"); err != nil {
+		return err
+	}
 	ed.VMs.Remove(v.ID, v)
 	return ed.nameVM(v, "")
 }

@@ -47,7 +47,7 @@ func (e *ImportDisk) apply(ed *Editor) *model.Error {
 	if e.restores() {
 		snapshot, err = ed.readySnapshot(e.Snapshot)
 	}
-	if err := cmp.Or(err, ed.base.CheckNotCapturing(v)); err != nil {
+	if err := cmp.Or(err, checkMayReplaceDisk(v, "replaced"), ed.base.CheckNotCapturing(v)); err != nil {
 		return err
 	}
 	h := ed.base.HostEntry(v.Host)

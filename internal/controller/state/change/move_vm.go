@@ -50,6 +50,8 @@ func (m *MoveVM) apply(ed *Editor) *model.Error {
 		if v.Second.Former {
 			ed.AskArrival(v)
 		}
+	case m.LoseDisk && v.Safeguards.Protected && ed.base.TakesDiskAlong(v):
+		return v.CheckNotProtected("be moved without its disk")
 	case m.LoseDisk || !ed.base.TakesDiskAlong(v):
 		ed.LeaveDisk(v, m.Host, m.Host != 0)
 	case (m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.IsBoundForLiveHost(v)) && !ed.base.WouldShutDown(v, m.Live):

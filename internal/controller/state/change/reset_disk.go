@@ -21,6 +21,8 @@ func (e *resetDiskEdit) apply(ed *Editor) *model.Error {
 		return err
 	case !v.HasDisk():
 		return store.NoDisk(v)
+	case checkMayReplaceDisk(v, "reset") != nil:
+		return checkMayReplaceDisk(v, "reset")
 	case v.NextDisk != 0:
 		return store.InTransfer(v)
 	case v.Rescue != nil:

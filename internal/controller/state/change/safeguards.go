@@ -11,8 +11,9 @@ import (
 // SafeguardsPatch sets the fields that are not nil. Times are in seconds.
 type SafeguardsPatch struct {
 	// SnapshotEvery ends the schedule if it is zero. Its snapshots then stay.
-	SnapshotEvery *int `cbor:"1,keyasint,omitzero"`
-	Keep          *int `cbor:"2,keyasint,omitzero"`
+	SnapshotEvery *int  `cbor:"1,keyasint,omitzero"`
+	Keep          *int  `cbor:"2,keyasint,omitzero"`
+	Protected     *bool `cbor:"3,keyasint,omitzero"`
 }
 
 // isZeroOrWithin takes seconds.
@@ -55,6 +56,12 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 			return err
 		}
 	}
+	if p.Protected != nil {
+		g.Protected = *p.Protected
+	}
+	if g.Protected && !v.Safeguards.Protected && v.NextDisk != 0 && v.Transfer.To == 0 { // That would replace its disk all the same.
+		return store.InTransfer(v)
+	}
 	v.Safeguards = g
 	return nil
 }
@@ -73,4 +80,12 @@ func (ed *Editor) checkMaySchedule(v *model.VM) *model.Error {
 		}
 	}
 	return nil
+}
+
+// checkMayReplaceDisk lets a protected VM be given a disk once it has no data to protect.
+func checkMayReplaceDisk(v *model.VM, how string) *model.Error {
+	if v.DiskLost {
+		return nil
+	}
+	return v.CheckNotProtected("have its disk " + how)
 }

@@ -41,6 +41,7 @@ const (
 	CodeQuota           Code = "quota_exceeded"
 	CodeKeyReused       Code = "idempotency_key_reused"
 	CodeWouldLoseDisks  Code = "would_lose_disks"
+	CodeProtected       Code = "protected"
 	CodeNoCapacity      Code = "no_capacity"
 	CodePoolDry         Code = "pool_dry"
 	CodeWindowFull      Code = "window_full"

@@ -485,7 +485,7 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(bool(x.HasUnlistedDisk), 43)
 	has1 |= pack.Bit(bool(x.DiskLost), 44)
 	has1 |= pack.Bit(x.LimitsMark != "", 45)
-	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0, 46)
+	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected), 46)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -1440,6 +1440,7 @@ func appendPackedSafeguards(b []byte, x *Safeguards) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.SnapshotEvery != 0, 0)
 	has1 |= pack.Bit(x.Keep != 0, 1)
+	has1 |= pack.Bit(bool(x.Protected), 2)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.SnapshotEvery))
@@ -1451,13 +1452,14 @@ func appendPackedSafeguards(b []byte, x *Safeguards) []byte {
 }
 
 func readPackedSafeguards(r *pack.Reader, x *Safeguards) {
-	has1 := r.Mask(2)
+	has1 := r.Mask(3)
 	if has1&(1<<0) != 0 {
 		x.SnapshotEvery = Seconds(r.Number())
 	}
 	if has1&(1<<1) != 0 {
 		x.Keep = uint8(r.Number())
 	}
+	x.Protected = has1&(1<<2) != 0
 }
 
 func appendPackedConsoleRelay(b []byte, x *ConsoleRelay) []byte {
@@ -1791,6 +1793,7 @@ var (
 	_ = struct {
 		SnapshotEvery Seconds
 		Keep          uint8
+		Protected     bool
 	}(Safeguards{})
 	_ = struct {
 		ID           vm.RescueID
@@ -1848,4 +1851,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x92f72268
+const PackedLayout = 0xd99dc100

@@ -16,6 +16,8 @@ type Safeguards struct {
 	// SnapshotEvery, unless zero, gives the VM a Schedule, which keeps the newest Keep of its snapshots that are sound.
 	SnapshotEvery Seconds `cbor:"1,keyasint,omitempty"`
 	Keep          uint8   `cbor:"2,keyasint,omitempty"`
+	// Protected refuses whatever would delete the VM, or reset, replace or discard its disk.
+	Protected bool `cbor:"3,keyasint,omitempty"`
 }
 
 const (
@@ -28,6 +30,15 @@ const (
 func (g Safeguards) AddValues(out Values) {
 	out.Number("snapshot_every_seconds", int(g.SnapshotEvery))
 	out.Number("snapshot_keep", int(g.Keep))
+	out.Flag("protected", g.Protected)
+}
+
+// CheckNotProtected takes what would be done, as in "be deleted".
+func (v *VM) CheckNotProtected(deed string) *Error {
+	if v.Safeguards.Protected {
+		return Refuse(CodeProtected, "vm", "VM %s is protected, and cannot %s; lift that with `palisade vm update %s --protect=false`", v.Name, deed, v.ID)
+	}
+	return nil
 }
 
 // Schedule is how far the log has come with a VM's scheduled snapshots. Only a VM that has asked for those has one. A stored one is never written to.

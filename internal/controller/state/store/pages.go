@@ -19,6 +19,7 @@ const (
 	keyGroupName            // a folded name: the group
 	keyDotted               // fromTheRoot of a name with a dot: how many have it, which within one change may be two
 	keyUse                  // a group, and one of the uses below
+	keyProtected            // a VM that is protected: nothing
 	keyGroup                // an id: the group
 	keyVM                   // an id: the VM
 )

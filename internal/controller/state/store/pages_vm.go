@@ -30,6 +30,14 @@ func (t *TenantEntry) PackedVM(v id.VM) model.PackedVM {
 // VM returns one of the tenant's VMs, or nil.
 func (t *TenantEntry) VM(v id.VM) *model.VM { return unpackVM(t.PackedVM(v), nil) }
 
+// FirstProtected returns one of the tenant's protected VMs, or nil.
+func (t *TenantEntry) FirstProtected() *model.VM {
+	for k := range t.pages.Scan(newKey().kind(keyProtected), nil) {
+		return t.VM(numberIn[id.VM](k[1:]))
+	}
+	return nil
+}
+
 // unpackVM fills the given VM, or a new one. It returns nil for no bytes.
 func unpackVM(packed []byte, v *model.VM) *model.VM {
 	switch {
@@ -166,6 +174,9 @@ func (s *Txn) storeInTenant(v, was, now *model.VM) {
 		count(&t.pages, s.gen, newKey().use(g, useCount), by)
 		include(&t.pages, s.gen, newKey().use(g, useMember).vm(v.ID), nil, by > 0)
 	})
+	if was.Safeguards.Protected != now.Safeguards.Protected {
+		include(&t.pages, s.gen, newKey().kind(keyProtected).vm(v.ID), nil, now.Safeguards.Protected)
+	}
 	t.Usage.TextBytes += now.TextBytes() - was.TextBytes()
 	t.Usage.DiskMiB += now.AllDisksMiB() - was.AllDisksMiB()
 	t.Usage.VMs += model.CountTrue(now != &NoVM) - model.CountTrue(was != &NoVM)

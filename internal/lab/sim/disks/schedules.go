@@ -17,6 +17,7 @@ import (
 const (
 	PrunedWithCare Promise = "A schedule prunes only its own snapshots, and only those that enough sound ones follow"
 	SavedOnTime    Promise = "Once the faults end, every scheduled VM is saved in each interval"
+	Protected      Promise = "No request takes a protected VM's data"
 )
 
 const snapshotInterval = 5 * time.Minute
@@ -39,6 +40,7 @@ func RunWithSchedules(seed uint64, trace func(string)) Outcome {
 		}
 	}
 	w.checkSchedules()
+	w.liftProtections()
 	w.checkSnapshotsRecover()
 	w.endTasks()
 	return w.Outcome
@@ -66,7 +68,7 @@ func (w *world) scheduleOne() {
 		w.create(pick(w, w.tenants), 0)
 	}
 	if v := pick(w, w.vms()); v != nil {
-		w.safeguard(v, change.SafeguardsPatch{SnapshotEvery: new(int(snapshotInterval / time.Second)), Keep: new(1 + w.IntN(2))})
+		w.safeguard(v, change.SafeguardsPatch{SnapshotEvery: new(int(snapshotInterval / time.Second)), Keep: new(1 + w.IntN(2)), Protected: new(w.IntN(2) == 0)})
 	}
 }
 
@@ -133,5 +135,25 @@ func (w *world) checkSchedules() {
 		if newest := w.log.NewestSound(v.ID); newest == nil || newest.Created < mended {
 			w.fail(SavedOnTime, "%s has only %v, and the schedule %+v", v.Name, newest, w.log.Schedule(v.ID))
 		}
+	}
+}
+
+// checkProtected comes after each command. A move's copy is the same data.
+func (w *world) checkProtected(before *store.View) {
+	for _, s := range before.AllSchedules() {
+		was, now := before.FindVM(s.VM), w.log.FindVM(s.VM)
+		if !was.Safeguards.Protected || was.DiskLost || !before.Disk(was.Disk).IsMade() {
+			continue
+		}
+		if now == nil || now.Disk != was.Disk && (now.Disk != was.NextDisk || was.Transfer.To == 0) {
+			w.fail(Protected, "%s has lost %s", was.Name, was.Disk)
+		}
+	}
+}
+
+// liftProtections also ends the schedules, so that all can be deleted.
+func (w *world) liftProtections() {
+	for _, v := range w.vms() {
+		w.safeguard(v, change.SafeguardsPatch{SnapshotEvery: new(0), Protected: new(false)})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -184,8 +185,11 @@ func (w *world) apply(c apply.Command) model.Result {
 	if err != nil {
 		panic(err)
 	}
+	var before *store.View
+	if w.objects != nil {
+		before = w.log.Freeze()
+	}
 	if c.SnapshotReports != nil {
-		before := w.log.Freeze()
 		defer w.checkReady(before)
 		defer w.checkGone(before)
 		defer w.checkPruned(before)
@@ -193,6 +197,9 @@ func (w *world) apply(c apply.Command) model.Result {
 	defer w.followSwitches()
 	result := w.log.Apply(decoded)
 	w.amend(&result)
+	if before != nil {
+		w.checkProtected(before)
+	}
 	return result
 }
 

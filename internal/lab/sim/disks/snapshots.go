@@ -156,7 +156,7 @@ func (w *world) requestOfSnapshots() {
 		w.created++
 		create := &change.CreateVM{Name: fmt.Sprint("twin-", w.created), Snapshot: model.SnapshotRef{ID: s.ID}}
 		w.edit(&model.VM{Tenant: pick(w, w.tenants), Name: create.Name}, "create from a snapshot", change.Edit{CreateVM: create})
-	case len(w.backups) == 0: // The world's list of tenants must hold in every backup.
+	case len(w.backups) == 0 && w.log.TenantEntry(v.Tenant).FirstProtected() == nil: // The world's list of tenants must hold in every backup.
 		w.replaceTenant(slices.Index(w.tenants, v.Tenant))
 	}
 }
