@@ -54,6 +54,11 @@ type EditResult struct {
 
 	Taken time.Time `json:"taken,omitzero" doc:"Of a floating address: when this change took it."`
 
+	// These are for recoveries.
+	Name     string    `json:"name,omitempty" doc:"Of a VM that is recovered, or cannot be, after that of its tenant."`
+	Recovery *Recovery `json:"recovery,omitempty"`
+	Problem  string    `json:"problem,omitempty" doc:"Why a drain has not recovered the VM."`
+
 	Blocks BlockCounts `json:"blocks,omitzero"`
 	// Entries is for put_address_list.
 	Entries *EntryCounts `json:"entries,omitempty"`

@@ -26,6 +26,7 @@ type Edit struct {
 	StopVM       VMID         `json:"stop_vm,omitempty"`
 	RebootVM     VMID         `json:"reboot_vm,omitempty"`
 	ResetDisk    VMID         `json:"reset_disk,omitempty"`
+	RecoverVM    VMID         `json:"recover_vm,omitempty"`
 	RescueVM     *RescueVM    `json:"rescue_vm,omitempty"`
 	UnrescueVM   VMID         `json:"unrescue_vm,omitempty"`
 	MoveVM       *MoveVM      `json:"move_vm,omitempty"`

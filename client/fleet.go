@@ -132,10 +132,11 @@ func (c *Client) RemoveHost(ctx context.Context, host HostID) error {
 
 // DrainRequest says how to drain a host.
 type DrainRequest struct {
-	DiscardDisks bool `json:"discard_disks,omitempty" doc:"Leave the VMs' disks behind. Each then stays off until its disk is restored, imported or reset."`
-	Cold         bool `json:"cold,omitempty" doc:"Shut each guest down for its move, instead of moving it live."`
-	Force        bool `json:"force,omitempty" doc:"Move each guest cold, and cut its power instead of asking it to shut down."`
-	Maintenance  bool `json:"maintenance,omitempty" doc:"Also keep tenants from starting a VM there, until the host is uncordoned."`
+	DiscardDisks  bool `json:"discard_disks,omitempty" doc:"Leave the VMs' disks behind. Each then stays off until its disk is restored, imported or reset."`
+	FromSnapshots bool `json:"from_snapshots,omitempty" doc:"For a dead host: recover each VM from its newest sound snapshot. One that has none stays, and the drain then fails."`
+	Cold          bool `json:"cold,omitempty" doc:"Shut each guest down for its move, instead of moving it live."`
+	Force         bool `json:"force,omitempty" doc:"Move each guest cold, and cut its power instead of asking it to shut down."`
+	Maintenance   bool `json:"maintenance,omitempty" doc:"Also keep tenants from starting a VM there, until the host is uncordoned."`
 }
 
 // DrainHost cordons a host and moves its VMs elsewhere, each as MoveVM would. To repeat it resumes it.

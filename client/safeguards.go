@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Safeguards are what a VM's owner asks for against the loss of its data. A field that is nil stays as it is.
 type Safeguards struct {
@@ -18,4 +21,17 @@ type SnapshotSchedule struct {
 	Late         bool      `json:"late,omitempty" doc:"The VM has no sound snapshot from the last one and a half intervals."`
 	Failing      bool      `json:"failing,omitempty" doc:"Its last two attempts have failed. It keeps trying."`
 	Problem      string    `json:"problem,omitempty" doc:"Why its last attempt failed, or what it waits for."`
+}
+
+// Recovery says that a VM has been given a disk made of a snapshot, since its host was dead.
+type Recovery struct {
+	Snapshot SnapshotID `json:"snapshot"`
+	To       time.Time  `json:"to" doc:"When that was asked for. The VM has all that it had synced by then, and may lack anything later."`
+	Began    time.Time  `json:"began"`
+	Pending  bool       `json:"pending,omitempty" doc:"The disk is still being made."`
+}
+
+// RecoverVM brings a VM whose host is dead back on another, from its newest sound snapshot. Its addresses and groups stay, and its old disk is kept.
+func (t *TenantClient) RecoverVM(ctx context.Context, vm VMID, opts ...WriteOption) (*Change, error) {
+	return t.Change(ctx, []Edit{{RecoverVM: vm}}, opts...)
 }

@@ -71,6 +71,7 @@ type VM struct {
 	ETag            string            `json:"etag" doc:"For If-Match on this VM's routes."`
 
 	Protected        bool              `json:"protected,omitempty" doc:"It cannot be deleted, nor its disk be reset, replaced or discarded."`
+	Recovery         *Recovery         `json:"recovery,omitempty" doc:"Present for as long as it has the disk that a recovery gave it."`
 	SnapshotSchedule *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 }
 

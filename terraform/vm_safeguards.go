@@ -17,6 +17,9 @@ import (
 // defaultKeep is the cluster's.
 const defaultKeep = 24
 
+// recoveryNews is how long a refresh tells of a recovery, which no plan would show.
+const recoveryNews = 7 * 24 * time.Hour
+
 // secondsIn is zero for a time that is null, unknown or refused by checkSafeguards.
 func secondsIn(text types.String) int {
 	d, _ := when.Duration(text.ValueString())
@@ -80,6 +83,9 @@ func (v *vm) readSafeguards(c *call, held *client.VM) {
 	}
 	if held.Protected != v.Protect.ValueBool() {
 		v.Protect = trueOrNull(held.Protected)
+	}
+	if r := held.Recovery; r != nil && time.Since(r.Began) < recoveryNews {
+		c.warn("A VM has been recovered", "The host of VM %s died, and the VM has gone on from its snapshot of %s.", held.Name, r.To.Format(time.RFC3339))
 	}
 	if s.Late || s.Failing {
 		c.warn("A VM's snapshots are late", "VM %s is not being saved on time: %s", held.Name, cmp.Or(s.Problem, "its last snapshot takes too long"))

@@ -65,6 +65,7 @@ func hostDrain() *cobra.Command {
 	request := new(client.DrainRequest)
 	cmd := drainCommand("drain HOST", "Cordon a host and move its VMs elsewhere, with their disks and addresses", request)
 	cmd.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "leave their disks behind; each then stays off until its tenant restores or resets that")
+	cmd.Flags().BoolVar(&request.FromSnapshots, "from-snapshots", false, "for a dead host: recover each VM from its newest sound snapshot")
 	return cmd
 }
 
@@ -76,7 +77,7 @@ func drainCommand(use, short string, request *client.DrainRequest) *cobra.Comman
 	cmd := copyCommand(use, short, func(s *Session, args []string) error {
 		host := client.HostID(args[0])
 		h, err := s.Client.Host(s.Context(), host)
-		if err == nil && h.Kind == "qemu" && h.VMs > 0 && !request.Cold && !request.Force && !request.DiscardDisks {
+		if err == nil && h.Kind == "qemu" && h.VMs > 0 && !request.Cold && !request.Force && !request.DiscardDisks && !request.FromSnapshots {
 			s.noteMasqueraded()
 		}
 		return s.writeWatchingMoves(host, func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {

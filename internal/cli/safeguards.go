@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -55,6 +56,9 @@ func drawSafeguards(t Table, v *client.VM) {
 	if v.Protected {
 		t.Row("protected", "yes")
 	}
+	if v.Recovery != nil {
+		t.Row("recovered to", v.Recovery.To)
+	}
 	if s := v.SnapshotSchedule; s != nil {
 		t.Row("snapshots", fmt.Sprintf("every %s, keeping %d", inWords(s.EverySeconds), s.Keep))
 		if s.Saved.IsZero() {
@@ -72,4 +76,14 @@ func drawSafeguards(t Table, v *client.VM) {
 			t.Row("schedule", s.Problem)
 		}
 	}
+}
+
+func vmRecover() *cobra.Command {
+	cmd := copyCommand("recover VM...", "Bring VMs whose hosts are dead back on others, from their newest sound snapshots", func(s *Session, args []string) error {
+		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+			return s.Tenant.Change(ctx, each(args, func(v client.VMID) client.Edit { return client.Edit{RecoverVM: v} }), opts...)
+		})
+	})
+	cmd.Long = cmd.Short + ".\n\nEach keeps its addresses and groups, and goes on without what it wrote after that snapshot. Its old disk is kept, in case the host returns."
+	return cmd
 }

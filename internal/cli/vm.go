@@ -19,7 +19,7 @@ func vmCommand() *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
 	cmd := parent("vm", "Create, run and delete VMs",
-		vmCreate(), vmList(), vmShow(), vmUpdate(), vmSpreadGroups(), vmMove(), vmMoves(), vmRestore(), vmConsole(), vmConsoleLog(), vmRescue(), vmUnrescue(), vmProbe(), vmDrops(), vmFlows(),
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmSpreadGroups(), vmMove(), vmMoves(), vmRestore(), vmRecover(), vmConsole(), vmConsoleLog(), vmRescue(), vmUnrescue(), vmProbe(), vmDrops(), vmFlows(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		vmPower("stop", "Shut VMs down, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		vmPower("reboot", "Shut VMs down and start them again", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),

@@ -98,6 +98,10 @@ func (s *Session) follow(ctx context.Context, opts []client.WriteOption, do func
 	return errors.Join(err, s.Print(change, func(t Table) {
 		for _, r := range change.Results {
 			switch {
+			case r.Recovery != nil:
+				t.Row(r.Name, "goes back to", r.Recovery.To, r.Recovery.Snapshot)
+			case r.Problem != "":
+				t.Row(r.Name, "stays off: "+r.Problem)
 			case r.Address != "" && r.VM == "":
 				t.Row(r.Address)
 			case r.Address != "":

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -45,4 +47,52 @@ func TestAFailingScheduleShowsInItsVMTheStatusAndTheTrail(t *testing.T) {
 	if trail := fmt.Sprint(apitest.Must(client.All(acme.Audit(ctx, client.AuditQuery{})))); !strings.Contains(trail, "snapshot_every_seconds") || !strings.Contains(trail, "are failing") {
 		t.Errorf("the trail is %s", trail)
 	}
+}
+
+func TestADrainFromSnapshotsSaysWhatBecameOfEachVM(t *testing.T) {
+	c, acme := withRepository(t)
+	ctx := t.Context()
+	for _, name := range []string{"db", "web"} {
+		apitest.Must(c.Operator.Tenant("acme").CreateVM(ctx, client.VMSpec{Name: name, Image: "debian", Host: "host-1"}, client.NoWait()))
+		c.MakeDisk(apitest.Must(acme.VM(ctx, client.VMID(name))))
+	}
+	saved := apitest.Must(acme.CreateSnapshot(ctx, client.SnapshotSpec{VM: "db"}, client.NoWait()))
+	c.ReportTaken("host-1", saved.ID)
+	if _, err := acme.RecoverVM(ctx, "db"); !strings.Contains(fmt.Sprint(err), "not known to be dead") {
+		t.Errorf("a recovery from a live host gives %v", err)
+	}
+	c.Fence("host-1")
+	c.Fence("host-1")
+	change, err := c.Operator.DrainHost(ctx, "host-1", client.DrainRequest{FromSnapshots: true})
+	if client.CodeOf(err) != client.CodeVMFailed || !strings.Contains(err.Error(), "acme/web (it has no sound snapshot)") || len(change.Results) != 2 {
+		t.Fatalf("the drain gives %+v and %v", change, err)
+	}
+	db, web := change.Results[0], change.Results[1]
+	if db.Name != "acme/db" || db.Recovery.Snapshot != saved.ID || !db.Recovery.To.Equal(saved.Created) || web.Name != "acme/web" || web.Problem == "" {
+		t.Errorf("the results are %+v and %+v", db, web)
+	}
+	if shown := apitest.Must(acme.VM(ctx, "db")).Recovery; *shown != *db.Recovery {
+		t.Errorf("the VM shows %+v", shown)
+	}
+	if trail := fmt.Sprint(apitest.Must(client.All(acme.Audit(ctx, client.AuditQuery{})))); !strings.Contains(trail, "recover VM db to") {
+		t.Errorf("the trail is %s", trail)
+	}
+}
+
+// previewRecovery wants a recovery to alter no access, as its preview says.
+func previewRecovery(t *testing.T, kindsMade *sync.Map) {
+	c, acme := withRepository(t)
+	ctx, operator := t.Context(), c.Operator.Tenant("acme")
+	apitest.Must(operator.CreateVM(ctx, client.VMSpec{Name: "db", Image: "debian", Host: "host-1"}, client.NoWait()))
+	c.MakeDisk(apitest.Must(acme.VM(ctx, "db")))
+	c.ReportTaken("host-1", apitest.Must(acme.CreateSnapshot(ctx, client.SnapshotSpec{VM: "db"}, client.NoWait())).ID)
+	c.Fence("host-1")
+	c.Fence("host-1")
+	before, edits := takePicture(t, operator), []client.Edit{{RecoverVM: "db"}}
+	shown, made := apitest.Must(acme.Preview(ctx, edits)), apitest.Must(acme.Change(ctx, edits, client.NoWait()))
+	after, now := takePicture(t, operator), time.Now()
+	if wrong := after.unshown(before, halfShown{}, now) + before.unshown(after, halfShown{}, now); wrong != "" || len(shown.Opens)+len(shown.Closes) > 0 || made.Results[0].Recovery == nil {
+		t.Errorf("the preview shows %+v, and the change gives %+v and alters %q", shown, made, wrong)
+	}
+	kindsMade.Store("RecoverVM", true)
 }

@@ -37,7 +37,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
-		{"reset_disk", e.ResetDisk != ""}, {"limit_vm", e.LimitVM != nil},
+		{"reset_disk", e.ResetDisk != ""}, {"recover_vm", e.RecoverVM != ""}, {"limit_vm", e.LimitVM != nil},
 		{"rescue_vm", e.RescueVM != nil}, {"unrescue_vm", e.UnrescueVM != ""},
 		{"quarantine", e.Quarantine != nil}, {"lift_quarantine", e.LiftQuarantine != nil},
 		{"suspend_tenant", e.SuspendTenant != nil}, {"resume_tenant", e.ResumeTenant},
@@ -160,6 +160,8 @@ func (c *Compiler) compileVMEdit(e *client.Edit, out *change.Edit) (err error) {
 		out.RebootVM = new(view.VMRef(e.RebootVM))
 	case e.ResetDisk != "":
 		out.ResetDisk = new(view.VMRef(e.ResetDisk))
+	case e.RecoverVM != "":
+		out.RecoverVM = new(view.VMRef(e.RecoverVM))
 	case e.RescueVM != nil:
 		out.RescueVM, err = c.compileRescue(e.RescueVM)
 	case e.UnrescueVM != "":

@@ -112,6 +112,9 @@ func Change(ctx context.Context, s *frame.Server, w frame.Waiting, change *chang
 		results := make([]client.EditResult, len(edits))
 		for i := range ofEach {
 			show(s.Calendar(), &ofEach[i], &results[from[i].edit])
+			if change.Edits[i].RecoverVM != nil {
+				s.Backend.Peek(func(st *store.View) { view.AddRecovery(&results[from[i].edit], st) })
+			}
 		}
 		return frame.Goal{Tenant: c.Tenant}, results
 	})

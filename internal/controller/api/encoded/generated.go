@@ -153,6 +153,7 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 		Created          time.Time
 		ETag             string
 		Protected        bool
+		Recovery         *client.Recovery
 		SnapshotSchedule *client.SnapshotSchedule
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
@@ -356,6 +357,15 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 		b = strconv.AppendBool(b, bool(v.Protected))
 		b = append(b, ',')
 	}
+	if v.Recovery != nil {
+		b = append(b, `"recovery":`...)
+		if v.Recovery == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendRecovery(b, &(*v.Recovery))
+		}
+		b = append(b, ',')
+	}
 	if v.SnapshotSchedule != nil {
 		b = append(b, `"snapshot_schedule":`...)
 		if v.SnapshotSchedule == nil {
@@ -487,13 +497,16 @@ func (e *encoder) appendPageOfGroup(b []byte, v *client.Page[client.Group]) []by
 
 func (e *encoder) appendEditResult(b []byte, v *client.EditResult) []byte {
 	_ = struct {
-		VM      client.VMID
-		Address string
-		Group   client.GroupID
-		Rule    client.RuleID
-		Taken   time.Time
-		Blocks  client.BlockCounts
-		Entries *client.EntryCounts
+		VM       client.VMID
+		Address  string
+		Group    client.GroupID
+		Rule     client.RuleID
+		Taken    time.Time
+		Name     string
+		Recovery *client.Recovery
+		Problem  string
+		Blocks   client.BlockCounts
+		Entries  *client.EntryCounts
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
 	if v.VM != "" {
@@ -519,6 +532,25 @@ func (e *encoder) appendEditResult(b []byte, v *client.EditResult) []byte {
 	if !v.Taken.IsZero() {
 		b = append(b, `"taken":`...)
 		b = append(v.Taken.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if v.Name != "" {
+		b = append(b, `"name":`...)
+		b = appendString(b, v.Name)
+		b = append(b, ',')
+	}
+	if v.Recovery != nil {
+		b = append(b, `"recovery":`...)
+		if v.Recovery == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendRecovery(b, &(*v.Recovery))
+		}
+		b = append(b, ',')
+	}
+	if v.Problem != "" {
+		b = append(b, `"problem":`...)
+		b = appendString(b, v.Problem)
 		b = append(b, ',')
 	}
 	if v.Blocks != (client.BlockCounts{}) {
@@ -735,6 +767,31 @@ func (e *encoder) appendRescue(b []byte, v *client.Rescue) []byte {
 	if v.DiskMiB != 0 {
 		b = append(b, `"disk_mib":`...)
 		b = strconv.AppendInt(b, int64(v.DiskMiB), 10)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendRecovery(b []byte, v *client.Recovery) []byte {
+	_ = struct {
+		Snapshot client.SnapshotID
+		To       time.Time
+		Began    time.Time
+		Pending  bool
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"snapshot":`...)
+	b = appendString(b, v.Snapshot)
+	b = append(b, ',')
+	b = append(b, `"to":`...)
+	b = append(v.To.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	b = append(b, `"began":`...)
+	b = append(v.Began.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	if v.Pending {
+		b = append(b, `"pending":`...)
+		b = strconv.AppendBool(b, bool(v.Pending))
 		b = append(b, ',')
 	}
 	return closed(b, '}')

@@ -168,11 +168,19 @@ func (s routes) drainHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	how := cmp.Or(in.Body, new(client.DrainRequest))
-	drain := &apply.DrainHost{Host: h, LoseDisks: how.DiscardDisks, Force: how.Force, Live: !how.Cold && !how.Force, Maintenance: how.Maintenance}
+	drain := &apply.DrainHost{Host: h, LoseDisks: how.DiscardDisks, Force: how.Force, Live: !how.Cold && !how.Force, Maintenance: how.Maintenance, FromSnapshots: how.FromSnapshots}
 	return s.Commit(ctx, in.Waiting, &apply.Command{DrainHost: drain}, func(r *model.Result) (frame.Goal, []client.EditResult) {
 		moved := make([]client.EditResult, len(r.VMs))
 		for i, v := range r.VMs {
 			moved[i].VM = client.VMID(v.String())
+		}
+		if how.FromSnapshots {
+			s.Backend.Peek(func(st *store.View) {
+				for i := range moved {
+					view.AddRecovery(&moved[i], st)
+				}
+				moved = slices.Concat(moved, view.Unrecovered(st, h))
+			})
 		}
 		return frame.Goal{Tenant: id.Fleet, Affected: r.Affected}, moved
 	})

@@ -36,6 +36,7 @@ func (s routes) snapshotRoutes() {
 	frame.Route(s.Server, frame.Op("create-snapshot", "POST "+all, frame.Members, "Begin a snapshot of a VM's disk; it is done once it reads as ready"), s.createSnapshot)
 	frame.Route(s.Server, frame.Op("delete-snapshot", "DELETE "+one, frame.Members, "Delete a snapshot; it reads as deleting until its data is gone"), s.deleteSnapshot)
 	frame.Route(s.Server, frame.Op("restore-vm", "POST "+frame.TenantPath+"/vms/{vm}/restore", frame.Members, "Replace the disk of a stopped or failed VM with one made of a snapshot"), s.restoreVM)
+	frame.Route(s.Server, frame.Op("recover-vm", "POST "+frame.TenantPath+"/vms/{vm}/recover", frame.Members, "Bring a VM whose host is dead back on another, from its newest sound snapshot"), s.recoverVM)
 	frame.Route(s.Server, frame.Op("get-snapshot-repository", "GET /v1/snapshot-repository", frame.Operators, "Say where snapshots are kept, and whether hosts reach that"), s.getRepository)
 	frame.Route(s.Server, frame.Op("get-snapshot-key", "GET /v1/snapshot-repository/key", frame.Operators, "Read the key that opens all snapshots without the cluster"), s.getSnapshotKey)
 	frame.Route(s.Server, frame.Op("set-snapshot-repository", "PUT /v1/snapshot-repository", frame.Operators, "Name the bucket or the folder for snapshots, or give it new keys"), s.setRepository)
@@ -121,6 +122,13 @@ func (s routes) restoreVM(ctx context.Context, in *struct {
 		return nil, frame.Fail(client.CodeInvalid, "snapshot", "name the snapshot to restore")
 	}
 	return commitImport(ctx, s.Server, &in.Editing, &change.ImportDisk{VM: view.VMRef(in.VM), Snapshot: compile.SnapshotRef(in.Body.Snapshot)})
+}
+
+func (s routes) recoverVM(ctx context.Context, in *struct {
+	edits.Editing
+	view.InVM
+}) (*frame.Reply[client.Change], error) {
+	return edits.One(ctx, s.Server, &in.Editing, "", client.Edit{RecoverVM: in.VM})
 }
 
 func (s routes) getRepository(ctx context.Context, _ *struct{}) (*frame.Reply[client.Repository], error) {

@@ -83,6 +83,7 @@ const drains = [
   ["live", "live: guests keep running"],
   ["cold", "cold: each guest is shut down for its move"],
   ["force", "cold, and cut each guest's power"],
+  ["from_snapshots", "from their snapshots, since the host is dead: each VM loses its latest writes"],
   ["discard_disks", "without their disks: each VM stays off until its tenant restores or resets it"],
 ];
 
@@ -95,7 +96,7 @@ export const drainHost = defineAction("drain-host", {
   fields: (host) => [
     choice("how", "Move them", { options: drains }),
     tick("maintenance", "Also keep tenants from starting a VM there"),
-    { ...nameToConfirm(host.name), when: ({ how }) => how === "discard_disks" },
+    { ...nameToConfirm(host.name), when: ({ how }) => how === "discard_disks" || how === "from_snapshots" },
   ],
   request: (host, { how, maintenance }) => committing("POST", path`/hosts/${host.id}/drain`, { body: { ...(how !== "live" && { [how]: true }), maintenance } }),
 });

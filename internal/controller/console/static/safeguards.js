@@ -1,10 +1,11 @@
 import { defineAction } from "./dialog.js";
 import { badge, moment, muted } from "./dom.js";
 import { text } from "./fields.js";
+import { committing } from "./preview.js";
 import { mayEditVM } from "./rights.js";
 import { hasDisk } from "./snapshots.js";
 import { exactTime, parseCount, parseSeconds, positive } from "./units.js";
-import { readVM, update } from "./vm-actions.js";
+import { readVM, update, vmRoute } from "./vm-actions.js";
 
 export const setBackups = defineAction("set-backups", {
   label: "Backups",
@@ -33,6 +34,17 @@ const protection = (label, protect, about) => defineAction(protect ? "protect-vm
 export const protectVM = protection("Protect", true, "Nobody can then delete it, or reset or replace its disk, until that is lifted.");
 export const unprotectVM = protection("Unprotect", false, "It can then be deleted, and its disk be reset or replaced.");
 
+export const recoverVM = defineAction("recover-vm", {
+  label: "Recover",
+  danger: true,
+  allowed: (vm) => mayEditVM(vm) && hasDisk(vm) && vm.state === "unreachable",
+  load: readVM,
+  title: (vm) => `Recover ${vm.name}`,
+  about: () => "Its host is dead. This brings it back on another from its newest sound snapshot, without what it wrote after that. Its old disk is kept.",
+  destroys: (vm) => vm.name,
+  request: (vm) => committing("POST", `${vmRoute(vm)}/recover`, { ifMatch: vm.etag }),
+});
+
 const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) => [
   `every ${exactTime(every_seconds)}, keeping ${keep} `,
   (failing || late) && badge(failing ? "failing" : "late", "bad"),
@@ -40,6 +52,7 @@ const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) =>
 ];
 
 export const safeguardFacts = [
+  { title: "Recovered", cell: ({ recovery }) => recovery && [`to ${moment(recovery.to)} `, recovery.pending && badge("under way", "warn")] },
   { title: "Protection", cell: (vm) => vm.protected && badge("protected", "good") },
   { title: "Snapshots", cell: (vm) => vm.snapshot_schedule && scheduleCell(vm.snapshot_schedule) },
 ];

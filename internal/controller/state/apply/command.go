@@ -232,6 +232,8 @@ type DrainHost struct {
 	Live      bool    `cbor:"4,keyasint,omitempty"` // as in MoveVM
 	// Maintenance also sets the host's.
 	Maintenance bool `cbor:"5,keyasint,omitempty"`
+	// FromSnapshots is for a dead host, and recovers the VMs that have data. Only those that cannot be recovered stay.
+	FromSnapshots bool `cbor:"1340,keyasint,omitempty"`
 }
 
 // RemoveController forgets a controller's record.

@@ -62,11 +62,11 @@ func (w *write) noteDiskSize(v *model.VM, sizeMiB int) {
 	}
 }
 
-// noteDiskMade ends the wait of a VM that was created stopped.
+// noteDiskMade ends a recovery, and the wait of a VM that was created stopped.
 func (w *write) noteDiskMade(v *model.VM, d *model.Disk) {
-	if v.MakesDisk && d.State == vm.DiskReady {
+	if (v.MakesDisk || v.Recovering != 0) && d.State == vm.DiskReady {
 		made := *v
-		made.MakesDisk = false
+		made.MakesDisk, made.Recovering = false, 0
 		w.StoreVM(model.Diff[model.VM]{Before: v, After: &made})
 	}
 }

@@ -18,16 +18,27 @@ func (w *write) drainHost(h *store.HostEntry, c *DrainHost) *model.Error {
 		w.awaitDrain(h, c.Maintenance)
 		return nil
 	}
-	if c.LoseDisks {
-		if err := w.checkNoneProtected(vms); err != nil {
-			return err
-		}
+	var recovered recoveries
+	var err *model.Error
+	switch {
+	case c.LoseDisks && c.FromSnapshots:
+		err = model.Refuse(model.CodeInvalid, "from_snapshots", "recover the VMs from their snapshots first, and then discard the disks of any that stay")
+	case c.LoseDisks:
+		err = w.checkNoneProtected(vms)
+	case c.FromSnapshots:
+		recovered, vms, err = w.planRecoveries(h, vms)
 	}
-	copied := func(v *model.VM) bool { return !c.LoseDisks && w.TakesDiskAlong(v) }
+	if err != nil {
+		return err
+	}
+	copied := func(v *model.VM) bool { return !c.LoseDisks && !c.FromSnapshots && w.TakesDiskAlong(v) }
 	resumed := func(v *model.VM) bool { return copied(v) && w.IsBoundForLiveHost(v) && !w.WouldShutDown(v, c.Live) }
 	toPlace := slices.DeleteFunc(slices.Clone(vms), resumed)
 	if err := w.checkAllCopyable(slices.DeleteFunc(slices.Clone(toPlace), func(v *model.VM) bool { return !copied(v) }), c.Live); err != nil {
 		return err
+	}
+	for i, v := range toPlace {
+		toPlace[i] = recovered.asPlaced(v)
 	}
 	targets, err := place.ChooseAll(w.View, toPlace, h.ID)
 	if err != nil {
@@ -38,6 +49,8 @@ func (w *write) drainHost(h *store.HostEntry, c *DrainHost) *model.Error {
 		v = d.VMs.Edit(v.ID, v)
 		d.Ask(v)
 		switch {
+		case recovered.from[v.ID] != nil:
+			d.Recover(v, recovered.from[v.ID], targets[v.ID])
 		case resumed(v):
 			d.ResumeMove(v, c.Force, c.Live)
 		case copied(v):
@@ -50,6 +63,10 @@ func (w *write) drainHost(h *store.HostEntry, c *DrainHost) *model.Error {
 	w.UpdateHost(h, func() { h.Cordoned, h.Maintenance = true, h.Maintenance || c.Maintenance })
 	w.followTransfersOfHost(h.ID)
 	w.result.Affected = w.commitMoves(d, "the operator drained the host")
+	if recovered.left != nil {
+		w.failDrain(w.version, recovered.left)
+		w.result.WaitsForVMs = true
+	}
 	w.awaitDrain(h, c.Maintenance)
 	for _, v := range arriving { // The cordon recalls each.
 		w.addAsk(v, model.Ask{Version: w.version, Off: v.Stopped, Staged: v.NextDisk, Stay: true})
@@ -60,6 +77,12 @@ func (w *write) drainHost(h *store.HostEntry, c *DrainHost) *model.Error {
 	}
 	if blanked > 0 {
 		what += fmt.Sprintf(", and discarding the disks of %d", blanked)
+	}
+	if c.FromSnapshots {
+		what += fmt.Sprintf(", and recovering %d from snapshots", len(recovered.from))
+	}
+	if recovered.left != nil {
+		what += "; " + recovered.left.Why
 	}
 	w.record(id.Fleet, what, w.result.Affected...)
 	return nil

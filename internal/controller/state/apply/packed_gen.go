@@ -1288,6 +1288,7 @@ func appendPackedDrainHost(b []byte, x *DrainHost) []byte {
 	has1 |= pack.Bit(bool(x.Force), 2)
 	has1 |= pack.Bit(bool(x.Live), 3)
 	has1 |= pack.Bit(bool(x.Maintenance), 4)
+	has1 |= pack.Bit(bool(x.FromSnapshots), 5)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Host))
@@ -1296,7 +1297,7 @@ func appendPackedDrainHost(b []byte, x *DrainHost) []byte {
 }
 
 func readPackedDrainHost(r *pack.Reader, x *DrainHost) {
-	has1 := r.Mask(5)
+	has1 := r.Mask(6)
 	if has1&(1<<0) != 0 {
 		x.Host = id.Host(r.Number())
 	}
@@ -1304,6 +1305,7 @@ func readPackedDrainHost(r *pack.Reader, x *DrainHost) {
 	x.Force = has1&(1<<2) != 0
 	x.Live = has1&(1<<3) != 0
 	x.Maintenance = has1&(1<<4) != 0
+	x.FromSnapshots = has1&(1<<5) != 0
 }
 
 func appendPackedHostCommand(b []byte, x *HostCommand) []byte {
@@ -2644,6 +2646,7 @@ func appendPackedChangeEdit(b []byte, x *change.Edit) []byte {
 	has1 |= pack.Bit(x.LimitVM != nil, 37)
 	has1 |= pack.Bit(x.PutList != nil, 38)
 	has1 |= pack.Bit(x.DeleteList != nil, 39)
+	has1 |= pack.Bit(x.RecoverVM != nil, 40)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.IfVersion))
@@ -2758,11 +2761,14 @@ func appendPackedChangeEdit(b []byte, x *change.Edit) []byte {
 	if has1&(1<<39) != 0 {
 		b = appendPackedChangeDeleteList(b, &(*x.DeleteList))
 	}
+	if has1&(1<<40) != 0 {
+		b = appendPackedModelVMRef(b, &(*x.RecoverVM))
+	}
 	return b
 }
 
 func readPackedChangeEdit(r *pack.Reader, x *change.Edit) {
-	has1 := r.Mask(40)
+	has1 := r.Mask(41)
 	if has1&(1<<0) != 0 {
 		x.IfVersion = id.Version(r.Number())
 	}
@@ -2914,6 +2920,10 @@ func readPackedChangeEdit(r *pack.Reader, x *change.Edit) {
 	if has1&(1<<39) != 0 {
 		x.DeleteList = new(change.DeleteList)
 		readPackedChangeDeleteList(r, &(*x.DeleteList))
+	}
+	if has1&(1<<40) != 0 {
+		x.RecoverVM = new(model.VMRef)
+		readPackedModelVMRef(r, &(*x.RecoverVM))
 	}
 }
 
@@ -5384,6 +5394,7 @@ var (
 		RescueVM      *change.RescueVM
 		UnrescueVM    *model.VMRef
 		LimitVM       *change.LimitVM
+		RecoverVM     *model.VMRef
 		Cut           *change.Cut
 		Lift          *change.Lift
 		Take          *change.Take
@@ -5494,11 +5505,12 @@ var (
 		Cordoned bool
 	}(CordonHost{})
 	_ = struct {
-		Host        id.Host
-		LoseDisks   bool
-		Force       bool
-		Live        bool
-		Maintenance bool
+		Host          id.Host
+		LoseDisks     bool
+		Force         bool
+		Live          bool
+		Maintenance   bool
+		FromSnapshots bool
 	}(DrainHost{})
 	_ = struct {
 		Host id.Host
@@ -5975,4 +5987,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x2681b6e5
+const PackedLayout = 0x7797cd96

@@ -38,6 +38,7 @@ func (w *write) report(reports []model.VMReport) {
 		}
 		if phase == vm.Failed {
 			w.noteDamage(w.Disk(v.Disk), signs)
+			w.recoverFromEarlier(v.ID)
 		}
 		if phase == vm.Crashed {
 			crashed = append(crashed, v.ID)

@@ -15,6 +15,8 @@ const originWithheld = "a token that is limited to its groups may not read the s
 // for that, and each checks the token's scope. A VM that is placed anew keeps what its unmade disk had.
 func (w *write) originFor(was, now *model.VM) id.Snapshot {
 	switch {
+	case now != nil && now.Recovering != 0:
+		return now.Recovering
 	case now == nil || now.Snapshot == 0 || now.Disk != 0 || now.DiskLost || !w.HasOrigin(now):
 		return 0
 	case was == nil || was.Host == now.Host:

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -94,6 +95,10 @@ func (w *write) provideDisks(d *change.Draft, was, now *model.VM, origin id.Snap
 		base := w.OriginOf(now).BaseFile()
 		blank := &model.Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: base.SizeMiB, Shared: base.Image}
 		blank.Snapshot = origin
+		if from := w.FindSnapshot(now.Recovering); from != nil {
+			blank.RecoveredTo = from.Created
+			w.toTell = append(w.toTell, tiding{now.Tenant, now.ID, fmt.Sprintf("recover VM %s to %s, from %s", now.Name, w.Calendar().Date(from.Created), from)})
+		}
 		w.putDisk(blank)
 	}
 	now.Serial = uint64(now.Disk)
@@ -131,6 +136,7 @@ func (w *write) restoreVMs(h *store.HostEntry) {
 		w.wake(v)
 		restored := *v
 		restored.Restored, restored.HasRun, restored.MakesDisk = true, v.HasRun || v.HasDisk(), false
+		restored.Recovering = 0
 		restored.Force = false // The guest may be a later one, which nobody has forced.
 		w.setPhase(restored, 0, "", 0)
 	}

@@ -15,6 +15,7 @@ func (d *Draft) LeaveDisk(v *model.VM, to id.Host, pinned bool) (lost bool) {
 	lost = v.Disk != 0 && d.base.Disk(v.Disk).MayHoldData()
 	if lost {
 		v.DiskLost, v.Stopped, v.Suspended, v.MakesDisk = true, true, false, false
+		v.Recovering = 0
 	}
 	d.Move(v, to, pinned)
 	return lost
@@ -43,7 +44,7 @@ func (d *Draft) SwitchDisk(v *model.VM) {
 		v.Restart()
 	}
 	v.Disk, v.NextDisk, v.DiskMiB, v.HasRun = next.ID, 0, max(v.DiskMiB, next.SizeMiB), true
-	v.DiskLost = false
+	v.DiskLost, v.Recovering = false, 0
 }
 
 // sizeDisk gives a VM of the draft the size of disk that was asked for. Zero asks only that it hold the VM's image.

@@ -54,6 +54,7 @@ type Edit struct {
 	RescueVM   *RescueVM    `cbor:"410,keyasint,omitempty"`
 	UnrescueVM *model.VMRef `cbor:"411,keyasint,omitempty"`
 	LimitVM    *LimitVM     `cbor:"520,keyasint,omitempty"`
+	RecoverVM  *model.VMRef `cbor:"1340,keyasint,omitempty"`
 
 	Cut     *Cut         `cbor:"17,keyasint,omitzero"`
 	Lift    *Lift        `cbor:"18,keyasint,omitzero"`
@@ -135,6 +136,7 @@ func (e *Edit) kinds() (k kindsSet) {
 	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM), inScope)
 	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk), inScope|handledVM)
 	k.offer(e.ImportDisk != nil, e.ImportDisk, inScope|handledVM)
+	k.offer(e.RecoverVM != nil, (*recoverVMEdit)(e.RecoverVM), inScope|handledVM)
 	k.offer(e.AddBlocks != nil, addBlocksEdit{e.AddBlocks}, blockCounts)
 	k.offer(e.RemoveBlocks != nil, removeBlocksEdit{e.RemoveBlocks}, blockCounts)
 	k.offer(e.SetBlocks != nil, setBlocksEdit{e.SetBlocks}, blockCounts)

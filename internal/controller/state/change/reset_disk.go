@@ -27,14 +27,15 @@ func (e *resetDiskEdit) apply(ed *Editor) *model.Error {
 		return store.InTransfer(v)
 	case v.Rescue != nil:
 		return inRescue(v.Name)
-	case v.Disk == 0: // this change has given it a blank one already
+	case v.Disk == 0 && v.Recovering == 0: // this change has given it a blank one already
 		v.DiskLost = false
 		return nil
 	case !v.IsOff(): // a guest that is to be off may have ignored its button
 		return store.NotOff(v, "reset")
 	case !ed.base.HostEntry(v.Host).ReachesStore(): // the disk may seem to be missing only for that reason
 		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is away or lacks its store, so the disk cannot be reset now", v.Name)
-	case !ed.base.HasOrigin(v):
+	}
+	if v.Recovering = 0; !ed.base.HasOrigin(v) {
 		return model.Refuse(model.CodeConflict, "vm", "the disk of VM %s cannot be reset: %s", v.Name, OriginGone)
 	}
 	if err := ed.checkOriginInScope(v); err != nil {

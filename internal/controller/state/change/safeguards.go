@@ -66,7 +66,6 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 	return nil
 }
 
-// checkMaySchedule holds the token to the VM's earlier snapshots too, since the schedule acts on those.
 func (ed *Editor) checkMaySchedule(v *model.VM) *model.Error {
 	if !v.HasDisk() {
 		return model.Refuse(model.CodeInvalid, "snapshot_every_seconds", "only a VM with an image has a disk to take snapshots of")
@@ -74,6 +73,11 @@ func (ed *Editor) checkMaySchedule(v *model.VM) *model.Error {
 	if ed.base.Repository().Version == 0 {
 		return store.NoRepository()
 	}
+	return ed.checkSnapshotsInScope(v)
+}
+
+// checkSnapshotsInScope is for an edit after which the log may prune or restore any of the VM's snapshots.
+func (ed *Editor) checkSnapshotsInScope(v *model.VM) *model.Error {
 	for _, s := range ed.base.SnapshotsOfVM(v.ID) {
 		if _, err := ed.base.SnapshotFor(ed.scope, v.Tenant, model.SnapshotRef{ID: s.ID}); err != nil {
 			return err

@@ -73,6 +73,8 @@ type Disk struct {
 	Accepted bool `cbor:"1020,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it is made of, or was.
 	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
+	// RecoveredTo, unless zero, says that a recovery has made it of that snapshot, which was asked for at this time.
+	RecoveredTo Time `cbor:"1340,keyasint,omitempty"`
 }
 
 func (d *Disk) MayHoldData() bool { return d.State != vm.DiskNew || d.Inherited }

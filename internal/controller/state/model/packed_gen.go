@@ -486,6 +486,7 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(bool(x.DiskLost), 44)
 	has1 |= pack.Bit(x.LimitsMark != "", 45)
 	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected), 46)
+	has1 |= pack.Bit(x.Recovering != 0, 47)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -611,11 +612,14 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	if has1&(1<<46) != 0 {
 		b = appendPackedSafeguards(b, &x.Safeguards)
 	}
+	if has1&(1<<47) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Recovering))
+	}
 	return b
 }
 
 func readPackedVM(r *pack.Reader, x *VM) {
-	has1 := r.Mask(47)
+	has1 := r.Mask(48)
 	if has1&(1<<0) != 0 {
 		x.ID = id.VM(r.Number())
 	}
@@ -755,6 +759,9 @@ func readPackedVM(r *pack.Reader, x *VM) {
 	}
 	if has1&(1<<46) != 0 {
 		readPackedSafeguards(r, &x.Safeguards)
+	}
+	if has1&(1<<47) != 0 {
+		x.Recovering = id.Snapshot(r.Number())
 	}
 }
 
@@ -1696,6 +1703,7 @@ var (
 		Transfer        Transfer
 		Second          SecondHost
 		DiskLost        bool
+		Recovering      id.Snapshot
 		HasUnlistedDisk bool
 		Snapshot        id.Snapshot
 		DiskMiB         int
@@ -1851,4 +1859,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xd99dc100
+const PackedLayout = 0xfb0c1657

@@ -57,6 +57,8 @@ type VM struct {
 	Second   SecondHost `cbor:"90,keyasint,omitzero"`
 	// DiskLost says that an operator has discarded its data. It is Stopped, and stays so until its owner resets, restores or imports its disk.
 	DiskLost bool `cbor:"1062,keyasint,omitempty"`
+	// Recovering, unless zero, is the snapshot of which its Disk is still to be made, since its former host is dead. It goes with the VM to any other.
+	Recovering id.Snapshot `cbor:"1341,keyasint,omitempty"`
 	// HasUnlistedDisk says that it may have another disk on a host that has been removed, or that a restore has not heard.
 	HasUnlistedDisk bool `cbor:"1061,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it was created from, in place of an Image. It may have been deleted since.

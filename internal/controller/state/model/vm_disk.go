@@ -15,7 +15,7 @@ func (v *VM) Instance() vm.Instance {
 // HasDisk reports whether the VM is a real guest.
 func (v *VM) HasDisk() bool { return v.Image != "" || v.Snapshot != 0 }
 
-// BlankDisk has the VM start again from its image, on a disk that is made when the draft is stored.
+// BlankDisk has the VM start again from its image, or from the snapshot that it is Recovering from, on a disk that is made when the draft is stored.
 func (v *VM) BlankDisk() { v.Disk, v.NextDisk, v.Transfer, v.HasRun = 0, 0, Transfer{}, false }
 
 // DiskLost is why a VM whose data was discarded stays off.
@@ -37,4 +37,10 @@ type DiskChange struct {
 	// FromMiB and ToMiB are its sizes, if they differ.
 	FromMiB int `cbor:"3,keyasint,omitempty"`
 	ToMiB   int `cbor:"4,keyasint,omitempty"`
+}
+
+// RecoverFrom is BlankDisk for a disk that is to be made of a snapshot.
+func (v *VM) RecoverFrom(s *DiskSnapshot) {
+	v.BlankDisk()
+	v.Recovering, v.DiskMiB, v.MakesDisk = s.ID, max(v.DiskMiB, s.SizeMiB), v.Stopped
 }

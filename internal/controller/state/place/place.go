@@ -19,7 +19,7 @@ func (p *Placer) Need(v *model.VM) store.Need {
 	if !v.HasDisk() {
 		return store.Need{Load: store.Load{Size: v.Taken()}}
 	}
-	base, repository := p.base.OriginOf(v).BaseFile(), v.Snapshot != 0 && p.base.HasOrigin(v)
+	base, repository := p.base.OriginOf(v).BaseFile(), v.Recovering != 0 || v.Snapshot != 0 && p.base.HasOrigin(v)
 	if d := p.base.Disk(v.Disk); d != nil && d.MayHoldData() {
 		base, repository = d.BaseFile(), false
 	}

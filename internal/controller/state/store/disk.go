@@ -89,7 +89,7 @@ func (s *View) ImageOf(d *model.Disk) *model.Image { return s.OriginOf(s.FindVM(
 
 // OriginOf returns the image of a VM that has a disk. A snapshot counts as an image that has been measured, and that takes no room.
 func (s *View) OriginOf(v *model.VM) *model.Image {
-	if v.Snapshot != 0 {
+	if v.Snapshot != 0 || v.Recovering != 0 {
 		return &model.Image{DiskMiB: v.DiskMiB}
 	}
 	return s.Image(v.Image)

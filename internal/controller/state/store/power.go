@@ -76,6 +76,8 @@ func (s *View) PowerStatus(v *model.VM) (status model.Status, reason string) {
 		return model.StatusStarting, "its host is cut off from the controllers"
 	case v.Reported != vm.Running && v.Disk != 0 && s.Disk(v.Disk).AwaitsCensus:
 		return model.StatusStarting, "after a restore, no guest boots until every host has reported its disks or is declared off"
+	case v.Reported != vm.Running && v.Recovering != 0:
+		return model.StatusStarting, "it is being recovered from a snapshot"
 	case v.Reported != vm.Running:
 		return model.StatusStarting, cmp.Or(s.noteTrouble(v), "its host has not yet reported it running")
 	}

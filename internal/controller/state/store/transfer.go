@@ -209,7 +209,7 @@ func (s *View) WouldShutDown(v *model.VM, live bool) bool {
 
 // CheckCopyable refuses to begin a move that could not copy the disk.
 func (s *View) CheckCopyable(v *model.VM, name string, live bool) *model.Error {
-	const discard = "a move that discards the disk leaves the VM off until its owner restores or resets that"
+	const discard = "`palisade host drain --from-snapshots` recovers the VMs of a dead host, and a move that discards the disk leaves the VM off until its owner restores or resets that"
 	switch d := s.Disk(v.Disk); {
 	case v.NextDisk != 0 && v.NextDisk != UnnamedDisk && v.Transfer.To == 0:
 		return InTransfer(v)

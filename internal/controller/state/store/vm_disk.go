@@ -74,7 +74,7 @@ func (s *View) Exportable(v *model.VM) (*model.Disk, *model.Error) {
 // HasOrigin reports whether a new disk can be made for a VM that has one.
 func (s *View) HasOrigin(v *model.VM) bool {
 	origin := s.snapshots.all.Get(v.Snapshot)
-	return v.Snapshot == 0 || origin != nil && origin.State == model.SnapshotReady
+	return v.Snapshot == 0 || v.Recovering != 0 || origin != nil && origin.State == model.SnapshotReady
 }
 
 // UnnamedDisk stands in a draft for the id that a staged disk gets when it is stored. Real ids are odd.

@@ -145,7 +145,7 @@ func (w *world) checkProtected(before *store.View) {
 		if !was.Safeguards.Protected || was.DiskLost || !before.Disk(was.Disk).IsMade() {
 			continue
 		}
-		if now == nil || now.Disk != was.Disk && (now.Disk != was.NextDisk || was.Transfer.To == 0) {
+		if now == nil || now.Disk != was.Disk && now.Recovering == 0 && (now.Disk != was.NextDisk || was.Transfer.To == 0) {
 			w.fail(Protected, "%s has lost %s", was.Name, was.Disk)
 		}
 	}

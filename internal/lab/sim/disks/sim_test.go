@@ -59,6 +59,10 @@ func TestSchedulesKeepTheirPromises(t *testing.T) {
 	playSeeds(t, RunWithSchedules, *seeds/16, []string{"a snapshot is pruned", "a schedule is checked", "a backup is restored", "a disk is copied", "a disk is made of a snapshot"})
 }
 
+func TestRecoveriesKeepTheirPromises(t *testing.T) {
+	playSeeds(t, RunWithRecoveries, *seeds/8, []string{"done: recover", "done: drain from snapshots", "failed: drain from snapshots", "a host dies in a recovery", "a backup is restored"})
+}
+
 // playSeeds also wants each of some paths to be taken.
 func playSeeds(t *testing.T, run func(uint64, func(string)) Outcome, seeds uint64, paths []string) {
 	t.Parallel()

@@ -1,0 +1,42 @@
+package change
+
+import (
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// recoverVMEdit brings a VM whose host is dead back on another, from its newest sound snapshot. To repeat it waits for one that is under way.
+type recoverVMEdit model.VMRef
+
+func (e *recoverVMEdit) check() *model.Error { return (*model.VMRef)(e).Check() }
+
+func (*recoverVMEdit) weigh(s *scale) { new(MoveVM).weigh(s) }
+
+func (e *recoverVMEdit) apply(ed *Editor) *model.Error {
+	v, err := ed.handleVM(model.VMRef(*e))
+	switch {
+	case err != nil:
+		return err
+	case !v.HasDisk():
+		return store.NoDisk(v)
+	case v.DiskLost:
+		return v.CheckHasData()
+	case v.Recovering != 0 && (v.Disk == 0 || !ed.base.IsDead(v.Host)):
+		return nil
+	case v.Disk == 0 || !ed.base.IsDead(v.Host):
+		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is not known to be dead, so the VM still has its disk; to go back to a snapshot all the same, stop the VM and restore that", v.Name)
+	}
+	from, obstacle := ed.base.RecoveryOf(v)
+	if from == nil {
+		return model.Refuse(model.CodeConflict, "vm", "VM %s cannot be recovered: %s", v.Name, obstacle)
+	}
+	ed.Recover(v, from, 0)
+	return ed.checkSnapshotsInScope(v)
+}
+
+// Recover is Move for a VM of the draft that is to go on from a snapshot. One that is stopped stays so, but gets its disk at once.
+func (d *Draft) Recover(v *model.VM, from *model.DiskSnapshot, to id.Host) {
+	d.Move(v, to, false)
+	v.RecoverFrom(from)
+}

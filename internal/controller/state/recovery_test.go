@@ -1,0 +1,126 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func recoverVM(name string) change.Edit { return change.Edit{RecoverVM: &model.VMRef{Name: name}} }
+
+func drainFromSnapshots(h id.Host) apply.Command {
+	return apply.Command{DrainHost: &apply.DrainHost{Host: h, FromSnapshots: true}}
+}
+
+// madeOf is the name of the snapshot that the VM's host is told to make its disk of, if any.
+func (f *fixture) madeOf(name string) string {
+	f.Live = reload(f.t, f.Live)
+	v := f.vm(name)
+	if want := f.Assignment(v.Host); want.Disk(v.Disk).Snapshot != nil && want.Disk(v.Disk).Refusal == "" {
+		return f.FindSnapshot(f.disk(name).Snapshot).Name
+	}
+	return ""
+}
+
+func TestARecoveryKeepsTheOldDiskAndBootsOnlyOnceItIsNoted(t *testing.T) {
+	for _, ask := range []func(*fixture) apply.Command{
+		func(f *fixture) apply.Command { return f.edits(recoverVM("db")) },
+		func(f *fixture) apply.Command { return drainFromSnapshots(f.hostIDs[0]) },
+	} {
+		f := snapshotFixture(t)
+		f.takeSnapshot("old")
+		newest := f.takeSnapshot("new")
+		f.change(protect("db", true))
+		f.must(f.snapshotOfDB("unfinished"))
+		was, old, unfinished := f.vm("db"), f.disk("db"), f.shot("unfinished")
+		f.refused(ask(f), model.CodeConflict)
+		f.lose(f.hostIDs[0])
+		f.must(ask(f))
+		now := f.vm("db")
+		equal(t, "the VM", fmt.Sprint(now.Host, now.Addr, now.Groups, now.Stopped), fmt.Sprint(f.hostIDs[1], was.Addr, was.Groups, false))
+		equal(t, "its disks", fmt.Sprint(f.madeOf("db"), f.disk("db").RecoveredTo, f.disk("db").Unnoted, f.stateOf(old)), fmt.Sprint("new", newest.Created, true, vm.DiskKept))
+		f.refused(f.deletion("new"), model.CodeInUse)
+		f.must(ask(f))
+		equal(t, "the disk after a repeat", f.vm("db").Disk, now.Disk)
+
+		f.join(f.hostIDs[0])
+		f.ends(unfinished, "")
+		equal(t, "the old copy's snapshot, and its disk", fmt.Sprint(f.shot("unfinished").State, f.stateOf(old)), fmt.Sprint(model.SnapshotFailed, vm.DiskKept))
+		f.claim("db")
+		f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 1, SizeMiB: imageMiB})
+		equal(t, "it is made, and waits for its note", f.vm("db").Recovering == 0 && f.disk("db").Noting != nil, true)
+		f.must(f.deletion("new"))
+	}
+}
+
+func TestADrainLeavesAndNamesAVMThatHasNoSnapshot(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	f.must(apply.Command{CordonHost: &apply.CordonHost{Host: f.hostIDs[1], Cordoned: true}})
+	unsaved := f.runGuest("web")
+	f.must(apply.Command{CordonHost: &apply.CordonHost{Host: f.hostIDs[1]}})
+	f.lose(f.hostIDs[0])
+	f.refused(f.edits(recoverVM("web")), model.CodeConflict, "no sound snapshot")
+	failure := f.Operation(id.Fleet, f.must(drainFromSnapshots(f.hostIDs[0])).Version).Failure
+	equal(t, "it is named", strings.Contains(failure.Why, "/web (it has no sound snapshot)"), true)
+	equal(t, "the VMs", fmt.Sprint(f.madeOf("db"), f.vm("web").Disk, f.stateOf(unsaved)), fmt.Sprint("a", unsaved.ID, vm.DiskReady))
+}
+
+func TestARecoveryNeverEndsInABlankDisk(t *testing.T) {
+	for name, then := range map[string]func(*fixture){
+		"its new host dies":       func(f *fixture) { f.lose(f.vm("db").Host) },
+		"its new host is drained": func(f *fixture) { f.must(apply.Command{DrainHost: &apply.DrainHost{Host: f.vm("db").Host}}) },
+		"that dies after its claim": func(f *fixture) {
+			f.claim("db")
+			f.lose(f.vm("db").Host)
+			f.change(recoverVM("db"))
+		},
+	} {
+		f := snapshotFixture(t)
+		f.addGuestHost(1000)
+		f.takeSnapshot("a")
+		f.lose(f.hostIDs[0])
+		f.change(recoverVM("db"))
+		first := f.vm("db").Host
+		then(f)
+		equal(t, name, fmt.Sprint(f.madeOf("db"), f.vm("db").Host == first), fmt.Sprint("a", false))
+	}
+}
+
+func TestARecoveryThatMeetsDamageGoesBackASnapshot(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("old")
+	f.takeSnapshot("new")
+	f.lose(f.hostIDs[0])
+	asked := f.change(recoverVM("db")).Version
+	for range 2 {
+		f.claim("db")
+		f.reportSigns(f.vm("db"), vm.Failed, vm.SnapshotDamaged)
+		equal(t, "what it is made of", f.madeOf("db"), "old")
+	}
+	equal(t, "the write that named the newer has failed", f.Operation(f.tenant, asked).Failure != nil, true)
+	equal(t, "with both damaged, the VM", f.vm("db").Reported, vm.Failed)
+}
+
+func TestAStoppedVMIsRecoveredAndStaysOff(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	f.change(change.Edit{StopVM: &model.VMRef{Name: "db"}})
+	f.lose(f.hostIDs[0])
+	f.change(recoverVM("db"))
+	equal(t, "its spec", fmt.Sprint(f.spec("db").Stopped, f.spec("db").MakesDisk, f.madeOf("db")), fmt.Sprint(true, true, "a"))
+}
+
+func TestNoVMIsRecoveredWhileARestoreMayHaveForgottenALaterDisk(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	f.restore()
+	f.must(apply.Command{DeclareHostOff: &apply.HostCommand{Host: f.hostIDs[0]}})
+	f.refused(f.edits(recoverVM("db")), model.CodeConflict, "may have a later one")
+}

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// A recovery gives a VM whose host is dead a new disk on another, made of one of its snapshots. That is a switch like any other:
+// the old disk is kept, and the new one boots only once hosts have noted it.
+
+// IsDead reports whether a host has certainly lost its lease, or lacks its store.
+func (s *View) IsDead(h id.Host) bool {
+	return s.IsDown(h) && !s.ledger.MayHoldOldLease(s.ledger.Host(h))
+}
+
+// NewestUsable returns the last of a VM's snapshots in which no host has found a fault, or nil.
+// One that is only in doubt is worth a try, since a restore checks every byte.
+func (s *View) NewestUsable(v id.VM) *model.DiskSnapshot {
+	for _, found := range slices.Backward(s.snapshots.ofVM(v)) {
+		if found.State == model.SnapshotReady && found.Damaged == 0 {
+			return found
+		}
+	}
+	return nil
+}
+
+// RecoveryOf returns the snapshot from which a VM on a dead host would be recovered, or else why it cannot be.
+func (s *View) RecoveryOf(v *model.VM) (from *model.DiskSnapshot, obstacle string) {
+	d, from := s.Disk(v.Disk), s.NewestUsable(v.ID)
+	switch {
+	case v.MayHaveLeft():
+		return nil, "its guest may have been handed to another host, with all its data, and goes on there if the operator declares its own host off"
+	case d.Later != nil:
+		return nil, "it has gone on with a later disk, which a restore of the cluster has forgotten"
+	case d.AwaitsCensus && s.censusIsOpen():
+		return nil, "the cluster has been restored, and a host that has yet to report its disks may have a later one"
+	case from == nil:
+		return nil, "it has no sound snapshot"
+	}
+	return from, ""
+}
+
+func (s *View) censusIsOpen() bool {
+	for h := range s.hosts.Values() {
+		if s.OwesCensus(h) {
+			return true
+		}
+	}
+	return false
+}

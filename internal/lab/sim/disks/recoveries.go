@@ -1,0 +1,93 @@
+package disks
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// RecoveredWell is the promise of recoveries, beside those that hold for any switch of disks.
+const RecoveredWell Promise = "A recovery is from a dead host, and to the VM's newest sound snapshot"
+
+// RunWithRecoveries has hosts die under scheduled VMs, and lets anything happen while those are recovered.
+func RunWithRecoveries(seed uint64, trace func(string)) Outcome {
+	w := newWorld(seed, trace)
+	w.nameRepository()
+	for round := 0; round < 5 && w.Violation == ""; round++ {
+		w.scheduleOne()
+		w.settle()
+		w.passIntervals(1)
+		if w.IntN(3) == 0 {
+			w.backups = [][]byte{w.snapshot()}
+		}
+		w.playDeath(pick(w, w.vms()))
+	}
+	w.liftProtections()
+	w.checkSnapshotsRecover()
+	w.endTasks()
+	return w.Outcome
+}
+
+// playDeath strikes a VM's host. One that is only cut off runs its guests on.
+func (w *world) playDeath(v *model.VM) {
+	if v == nil {
+		return
+	}
+	h := w.host(v.Host)
+	w.recover(v) // It must be refused.
+	if h.cut = w.IntN(2) == 0; !h.cut {
+		h.powerOff()
+	}
+	w.fence(h)
+	h.guestsWrite()
+	w.recover(v)
+	switch now := w.log.FindVM(v.ID); w.IntN(5) {
+	case 0:
+		w.rest(w.IntN(4))
+		w.host(now.Host).powerOff()
+		w.fence(w.host(now.Host))
+		w.saw("a host dies in a recovery")
+		w.recover(w.log.FindVM(v.ID))
+	case 1:
+		w.rest(quietRounds)
+		w.restore()
+	case 2:
+		for range 200 {
+			w.step()
+		}
+	}
+	w.rest(quietRounds)
+}
+
+func (w *world) recover(v *model.VM) {
+	if w.IntN(2) == 0 {
+		w.edit(v, "recover", change.Edit{RecoverVM: &model.VMRef{ID: v.ID}})
+	} else if w.empty(&operation{what: "drain from snapshots"}, &apply.DrainHost{Host: v.Host, FromSnapshots: true}) {
+		w.uncordon(w.host(v.Host))
+	}
+}
+
+// followRecoveries comes after each command. Nobody has asked for the old disk's deletion, so the other checks want that kept.
+func (w *world) followRecoveries(before *store.View) {
+	for _, v := range w.vms() {
+		was := before.FindVM(v.ID)
+		if v.Recovering == 0 || was == nil || was.Disk == v.Disk {
+			continue
+		}
+		w.saw("a VM is recovered", v.Name, was.Disk, v.Disk)
+		w.dropClaims(v.ID)
+		for _, disk := range disksInUse(was) {
+			w.truth.abandoned[disk] = w.epoch
+		}
+		later := slices.ContainsFunc(w.log.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool {
+			return s.IsSound() && s.Version > w.log.FindSnapshot(v.Recovering).Version
+		})
+		if was.Recovering == 0 && (later || before.HostEntry(was.Host).ReachesStore() || w.log.Disk(was.Disk).State != vm.DiskKept) {
+			w.fail(RecoveredWell, "%s leaves %+v for %s", v.Name, w.log.Disk(was.Disk), v.Recovering)
+		}
+	}
+}
