@@ -70,9 +70,11 @@ type VM struct {
 	Created         time.Time         `json:"created"`
 	ETag            string            `json:"etag" doc:"For If-Match on this VM's routes."`
 
-	Protected        bool              `json:"protected,omitempty" doc:"It cannot be deleted, nor its disk be reset, replaced or discarded."`
-	Recovery         *Recovery         `json:"recovery,omitempty" doc:"Present for as long as it has the disk that a recovery gave it."`
-	SnapshotSchedule *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
+	Protected           bool              `json:"protected,omitempty" doc:"It cannot be deleted, nor its disk be reset, replaced or discarded."`
+	Recovery            *Recovery         `json:"recovery,omitempty" doc:"Present for as long as it has the disk that a recovery gave it."`
+	SnapshotSchedule    *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
+	RecoverAfterSeconds int               `json:"recover_after_seconds,omitempty" doc:"It recovers by itself once its host has been lost for this long."`
+	RecoveryDue         time.Time         `json:"recovery_due,omitzero" doc:"While its host is lost: when that wait ends. The schedule's problem says what else is in the way."`
 }
 
 // VMSpec describes a new VM. Every field has a default.

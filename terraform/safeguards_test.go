@@ -12,6 +12,8 @@ import (
 func TestABadScheduleIsRefusedInThePlan(t *testing.T) {
 	w := newWorkspace(t)
 	w.fails("plan", vmCalled("db", "db", `snapshot_every = "often"`), "at least a minute")
+	w.fails("plan", vmCalled("db", "db", `recover = "yes"`), "takes auto, off, or a time")
+	w.fails("plan", vmCalled("db", "db", `recover = "auto"`), "needs a schedule")
 	w.fails("plan", vmCalled("db", "db", `snapshot_keep = 3`), "needs snapshot_every")
 	w.fails("plan", vmCalled("db", "db", `snapshot_every = "1h"`), "only a VM with an image")
 }

@@ -49,6 +49,7 @@ type vm struct {
 	SnapshotEvery types.String `tfsdk:"snapshot_every"`
 	SnapshotKeep  types.Int64  `tfsdk:"snapshot_keep"`
 	Protect       types.Bool   `tfsdk:"protect"`
+	Recover       types.String `tfsdk:"recover"`
 }
 
 func (*vm) schema() schema.Schema {
@@ -94,6 +95,7 @@ func (*vm) schema() schema.Schema {
 			"snapshot_every": schema.StringAttribute{Optional: true, Description: "How often to take a snapshot of its disk, such as 1h. Those outlive the VM, and no destroy deletes them."},
 			"snapshot_keep":  schema.Int64Attribute{Optional: true, Description: "How many of those to keep. Default: 24."},
 			"protect":        schema.BoolAttribute{Optional: true, Description: "While the VM has this, a plan that would destroy or replace it fails. Lift it in an apply of its own."},
+			"recover":        schema.StringAttribute{Optional: true, Description: "How long after its host is lost it goes on from its newest snapshot: auto for 10m, or another time. Default: off."},
 		},
 	}
 }

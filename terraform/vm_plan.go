@@ -164,7 +164,7 @@ func (v *vm) knownSpec(ctx context.Context, p *planning) *client.VMSpec {
 	spec.DiskMiB = int(size.ValueInt64())
 	if v.sourceUnknown() {
 		spec.DiskMiB = 0
-		spec.SnapshotEverySeconds, spec.SnapshotKeep = nil, nil
+		spec.Safeguards = client.Safeguards{}
 	}
 	spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) })
 	if v.Groups.IsUnknown() || slices.ContainsFunc(v.Groups.Elements(), attr.Value.IsUnknown) {

@@ -11,6 +11,7 @@ import (
 	prometheus "github.com/prometheus/common/model"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
@@ -23,6 +24,9 @@ const recoveryNews = 7 * 24 * time.Hour
 // secondsIn is zero for a time that is null, unknown or refused by checkSafeguards.
 func secondsIn(text types.String) int {
 	d, _ := when.Duration(text.ValueString())
+	if fold.Text(text.ValueString()) == "auto" {
+		d = client.AutoRecoverAfter
+	}
 	return int(d / time.Second)
 }
 
@@ -45,8 +49,14 @@ func checkTime(attribute string, text types.String) error {
 }
 
 func (v *vm) checkSafeguards() error {
-	if v.SnapshotEvery.IsNull() && !v.SnapshotKeep.IsNull() {
+	off := fold.Text(v.Recover.ValueString()) == "off"
+	switch {
+	case v.SnapshotEvery.IsNull() && !v.SnapshotKeep.IsNull():
 		return errors.New("snapshot_keep needs snapshot_every")
+	case fold.Text(v.SnapshotEvery.ValueString()) == "auto":
+		return errors.New("snapshot_every takes a time, such as 1h")
+	case !off && checkTime("recover", v.Recover) != nil:
+		return fmt.Errorf("recover takes auto, off, or a time of at least a minute, and not %s", v.Recover)
 	}
 	return checkTime("snapshot_every", v.SnapshotEvery)
 }
@@ -67,6 +77,9 @@ func (v *vm) safeguards(was *vm) (g client.Safeguards) {
 	if every != 0 && (g.SnapshotEverySeconds != nil || v.keep() != was.keep()) {
 		g.SnapshotKeep = new(v.keep())
 	}
+	if wait := secondsIn(v.Recover); wait != secondsIn(was.Recover) && !v.Recover.IsUnknown() && !v.SnapshotEvery.IsUnknown() {
+		g.RecoverAfterSeconds = &wait
+	}
 	if v.Protect.ValueBool() != was.Protect.ValueBool() && !v.Protect.IsUnknown() {
 		g.Protect = new(v.Protect.ValueBool())
 	}
@@ -75,7 +88,7 @@ func (v *vm) safeguards(was *vm) (g client.Safeguards) {
 
 func (v *vm) readSafeguards(c *call, held *client.VM) {
 	s := cmp.Or(held.SnapshotSchedule, new(client.SnapshotSchedule))
-	v.SnapshotEvery = timeText(v.SnapshotEvery, s.EverySeconds)
+	v.SnapshotEvery, v.Recover = timeText(v.SnapshotEvery, s.EverySeconds), timeText(v.Recover, held.RecoverAfterSeconds)
 	if s.Keep == 0 {
 		v.SnapshotKeep = types.Int64Null()
 	} else if s.Keep != v.keep() {

@@ -29,14 +29,30 @@ func (i *interval) Set(text string) error {
 
 func (i *interval) seconds() *int { return new(int(time.Duration(i.Lifetime) / time.Second)) }
 
+// recoveryWait is interval, and also takes "auto".
+type recoveryWait struct{ interval }
+
+func (r *recoveryWait) Type() string { return "when" }
+
+func (r *recoveryWait) Set(text string) error {
+	if fold.Text(text) == "auto" {
+		r.Lifetime = Lifetime(client.AutoRecoverAfter)
+	} else if r.interval.Set(text) != nil {
+		return errors.New("give auto, off, or a time such as 30m")
+	}
+	return nil
+}
+
 func inWords(seconds int) string { return new(Lifetime(time.Duration(seconds) * time.Second)).String() }
 
 // safeguardFlags adds the flags, and returns the function that reads those which were given.
 func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
 	var every interval
+	var wait recoveryWait
 	f := cmd.Flags()
 	f.Var(&every, "snapshot-every", "take a snapshot this often, such as 1h, or off")
 	keep := f.Int("keep", 0, "how many scheduled snapshots to keep (24 for a new schedule)")
+	f.Var(&wait, "recover", "once its host has been lost for this long, go on from its newest snapshot: auto for 10m, another time, or off")
 	protect := f.Bool("protect", false, "refuse to delete it, or to reset or replace its disk; --protect=false lifts that")
 	return func() (g client.Safeguards, _ error) {
 		if f.Changed("snapshot-every") {
@@ -44,6 +60,9 @@ func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
 		}
 		if f.Changed("keep") {
 			g.SnapshotKeep = keep
+		}
+		if f.Changed("recover") {
+			g.RecoverAfterSeconds = wait.seconds()
 		}
 		if f.Changed("protect") {
 			g.Protect = protect
@@ -55,6 +74,12 @@ func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
 func drawSafeguards(t Table, v *client.VM) {
 	if v.Protected {
 		t.Row("protected", "yes")
+	}
+	if v.RecoverAfterSeconds != 0 {
+		t.Row("recovers", "by itself, once its host has been lost for "+inWords(v.RecoverAfterSeconds))
+	}
+	if !v.RecoveryDue.IsZero() {
+		t.Row("recovery due", v.RecoveryDue)
 	}
 	if v.Recovery != nil {
 		t.Row("recovered to", v.Recovery.To)

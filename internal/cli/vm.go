@@ -169,7 +169,7 @@ func vmUpdate() *cobra.Command {
 	f.StringVar(&spread.Group, "spread-group", "", `a spread group that its present host suits ("" for none)`)
 	f.StringVar((*string)(&spread.Over), "spread-over", "", spreadOverUsage)
 	safeguards = safeguardFlags(cmd)
-	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk", "zone", "spread-group", "snapshot-every", "keep", "protect")
+	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk", "zone", "spread-group", "snapshot-every", "keep", "protect", "recover")
 	return cmd
 }
 

@@ -42,17 +42,34 @@ func (c *controller) choreLoop(ctx context.Context) {
 // scheduleLoop has the leader give VMs' schedules their turns. A backlog takes a small share of the applier's time.
 func (c *controller) scheduleLoop(ctx context.Context) {
 	const pace = apply.SchedulesAtOnce * time.Second / 2000
+	var watch leaderWatch
 	for wait := time.Second; pause.For(ctx, wait) == nil; {
-		due := 0
-		if c.leadership.Load().leader == c.Node.ID {
+		due, l := 0, c.leadership.Load()
+		if l.leader == c.Node.ID {
+			watch.look(time.Now(), l.term)
 			c.Peek(func(s *store.View) { due = len(s.SchedulesToRun(c.Present().Time, apply.SchedulesAtOnce+1)) })
 		}
 		wait = time.Second
 		if due > 0 {
-			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{}}) // The next turn tries again.
+			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{Watched: watch.isLong()}}) // The next turn tries again.
 		}
 		if due > apply.SchedulesAtOnce {
 			wait = pace
 		}
 	}
 }
+
+// leaderWatch measures how long a controller has led with no pause. A host that came back meanwhile has rejoined by the time that it is long.
+type leaderWatch struct {
+	term        uint64
+	began, last time.Time
+}
+
+func (w *leaderWatch) look(now time.Time, term uint64) {
+	if term != w.term || now.Sub(w.last) > 10*time.Second {
+		w.term, w.began = term, now
+	}
+	w.last = now
+}
+
+func (w *leaderWatch) isLong() bool { return w.last.Sub(w.began) >= 30*time.Second }

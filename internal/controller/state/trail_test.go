@@ -92,7 +92,7 @@ var shownKinds = []shownKind{
 		func(s *store.View) []*model.Tenant {
 			return each(s.AllTenants(), func(t *store.TenantEntry) *model.Tenant { return &t.Tenant })
 		}, func(t *model.Tenant) any { return t.ID }),
-	kindOf("hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
+	kindOf("hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live LostAt Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
 		func(_ *store.View, h *model.Host) any { return []any{h.ID, h.Name, h.Values()} },
 		func(s *store.View) []*model.Host {
 			return each(s.AllHosts(), func(h *store.HostEntry) *model.Host { return &h.Host })
@@ -133,7 +133,7 @@ var shownKinds = []shownKind{
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	noEffects := []string{
 		"settings", "disks", "chores", "schedules", "retired secrets", "followers", "awaited records", "operations", "debts",
-		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "ForgottenFailure",
+		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "ForgottenFailure",
 	}
 	settings := each(fingerprint.Fields(reflect.TypeFor[model.Settings]()), func(f fingerprint.Field) string { return f.Name })
 	for _, stored := range append(each(store.Kinds, store.Kind.Name), settings...) {

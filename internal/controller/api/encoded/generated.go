@@ -116,45 +116,47 @@ func (e *encoder) appendChange(b []byte, v *client.Change) []byte {
 
 func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 	_ = struct {
-		ID               client.VMID
-		Tenant           client.TenantID
-		Name             string
-		State            client.VMState
-		Stopped          bool
-		DiskLost         bool
-		NotYetRun        bool
-		LastReport       client.VMState
-		HeardAgoMS       *int64
-		Reason           string
-		AtFlowLimit      bool
-		Address          string
-		FloatingAddress  string
-		FloatingPending  bool
-		Quarantines      []client.Quarantine
-		Suspended        bool
-		Groups           []client.GroupID
-		GroupNames       []string
-		CPUs             int
-		MemoryMiB        int
-		ResizePending    bool
-		DiskMiB          int
-		Limits           client.Limits
-		LimitsMark       string
-		Image            client.ImageID
-		Rescue           *client.Rescue
-		FromSnapshot     client.SnapshotID
-		Labels           map[string]string
-		Zone             string
-		ZoneRequired     bool
-		SpreadGroup      string
-		SpreadOver       client.SpreadOver
-		Host             client.HostID
-		HostName         string
-		Created          time.Time
-		ETag             string
-		Protected        bool
-		Recovery         *client.Recovery
-		SnapshotSchedule *client.SnapshotSchedule
+		ID                  client.VMID
+		Tenant              client.TenantID
+		Name                string
+		State               client.VMState
+		Stopped             bool
+		DiskLost            bool
+		NotYetRun           bool
+		LastReport          client.VMState
+		HeardAgoMS          *int64
+		Reason              string
+		AtFlowLimit         bool
+		Address             string
+		FloatingAddress     string
+		FloatingPending     bool
+		Quarantines         []client.Quarantine
+		Suspended           bool
+		Groups              []client.GroupID
+		GroupNames          []string
+		CPUs                int
+		MemoryMiB           int
+		ResizePending       bool
+		DiskMiB             int
+		Limits              client.Limits
+		LimitsMark          string
+		Image               client.ImageID
+		Rescue              *client.Rescue
+		FromSnapshot        client.SnapshotID
+		Labels              map[string]string
+		Zone                string
+		ZoneRequired        bool
+		SpreadGroup         string
+		SpreadOver          client.SpreadOver
+		Host                client.HostID
+		HostName            string
+		Created             time.Time
+		ETag                string
+		Protected           bool
+		Recovery            *client.Recovery
+		SnapshotSchedule    *client.SnapshotSchedule
+		RecoverAfterSeconds int
+		RecoveryDue         time.Time
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
 	b = append(b, `"id":`...)
@@ -373,6 +375,16 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 		} else {
 			b = e.appendSnapshotSchedule(b, &(*v.SnapshotSchedule))
 		}
+		b = append(b, ',')
+	}
+	if v.RecoverAfterSeconds != 0 {
+		b = append(b, `"recover_after_seconds":`...)
+		b = strconv.AppendInt(b, int64(v.RecoverAfterSeconds), 10)
+		b = append(b, ',')
+	}
+	if !v.RecoveryDue.IsZero() {
+		b = append(b, `"recovery_due":`...)
+		b = append(v.RecoveryDue.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
 		b = append(b, ',')
 	}
 	return closed(b, '}')

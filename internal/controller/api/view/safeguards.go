@@ -16,11 +16,15 @@ func addSafeguards(out *client.VM, c *frame.Caller, st *store.View, v *model.VM)
 		return
 	}
 	out.SnapshotSchedule = &client.SnapshotSchedule{EverySeconds: int(v.Safeguards.SnapshotEvery), Keep: int(v.Safeguards.Keep)}
+	out.RecoverAfterSeconds = int(v.Safeguards.RecoverAfter)
 	s, shown := st.Schedule(v.ID), out.SnapshotSchedule
 	if s == nil { // The VM is a dry run's.
 		return
 	}
 	shown.Due, shown.Late, shown.Failing, shown.Problem = st.Calendar().Date(s.Due).Time(), s.LateAt() <= c.Server.Now(), s.IsFailing(), s.Problem
+	if due := st.RecoveryDue(s); due != 0 {
+		out.RecoveryDue = st.Calendar().Date(due).Time()
+	}
 	if s.Saved != 0 {
 		shown.Saved = st.Calendar().Date(s.Saved).Time()
 	}

@@ -14,11 +14,15 @@ export const setBackups = defineAction("set-backups", {
   load: readVM,
   title: (vm) => `Backups of ${vm.name}`,
   about: () => "A disk dies with its host. With a schedule, that costs only what was written since the last snapshot.",
-  fields: ({ snapshot_schedule: schedule }) => [
+  fields: ({ snapshot_schedule: schedule, recover_after_seconds: wait }) => [
     text("every", "Take a snapshot every", { value: schedule ? exactTime(schedule.every_seconds) : "", placeholder: "never, or such as 1h", half: true, parse: positive(parseSeconds) }),
     text("keep", "Keep", { value: String(schedule?.keep ?? 24), required: true, half: true, parse: positive(parseCount), hint: "Older scheduled snapshots are deleted." }),
+    text("wait", "Recover by itself after", {
+      value: wait ? exactTime(wait) : "", placeholder: "never, or such as 10m", parse: positive(parseSeconds),
+      hint: "Once its host has been lost for this long, it goes on from its newest snapshot, without its latest writes.",
+    }),
   ],
-  request: (vm, { every = 0, keep }) => update(vm, { snapshot_every_seconds: every, snapshot_keep: every ? keep : undefined }),
+  request: (vm, { every = 0, keep, wait = 0 }) => update(vm, { snapshot_every_seconds: every, snapshot_keep: every ? keep : undefined, recover_after_seconds: wait }),
 });
 
 const protection = (label, protect, about) => defineAction(protect ? "protect-vm" : "unprotect-vm", {
@@ -52,6 +56,7 @@ const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) =>
 ];
 
 export const safeguardFacts = [
+  { title: "Recovers", cell: ({ recover_after_seconds: wait, recovery_due: due }) => wait && [`by itself after ${exactTime(wait)} `, due && badge(`due ${moment(due)}`, "warn")] },
   { title: "Recovered", cell: ({ recovery }) => recovery && [`to ${moment(recovery.to)} `, recovery.pending && badge("under way", "warn")] },
   { title: "Protection", cell: (vm) => vm.protected && badge("protected", "good") },
   { title: "Snapshots", cell: (vm) => vm.snapshot_schedule && scheduleCell(vm.snapshot_schedule) },

@@ -28,6 +28,7 @@ func (w *write) readClock(c *Command) {
 	}
 	if k.Stopped != 0 {
 		w.restartRests(k.Stopped)
+		w.Settings().UnsettledAt = w.at
 	}
 	k.Reached, k.Stopped = max(k.Reached, at), 0
 }

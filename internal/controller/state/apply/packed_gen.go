@@ -285,6 +285,7 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 		b = appendPackedSetAPICertificate(b, &(*x.SetAPICertificate))
 	}
 	if has1&(1<<61) != 0 {
+		b = appendPackedRunSchedules(b, &(*x.RunSchedules))
 	}
 	if has1&(1<<62) != 0 {
 		b = pack.AppendNumber(b, uint64(x.CutPowerOnDisk))
@@ -535,6 +536,7 @@ func readPackedCommand(r *pack.Reader, x *Command) {
 	}
 	if has1&(1<<61) != 0 {
 		x.RunSchedules = new(RunSchedules)
+		readPackedRunSchedules(r, &(*x.RunSchedules))
 	}
 	if has1&(1<<62) != 0 {
 		x.CutPowerOnDisk = id.Disk(r.Number())
@@ -2318,6 +2320,18 @@ func readPackedSetAPICertificate(r *pack.Reader, x *SetAPICertificate) {
 		x.Certificate = new(model.APICertificate)
 		readPackedModelAPICertificate(r, &(*x.Certificate))
 	}
+}
+
+func appendPackedRunSchedules(b []byte, x *RunSchedules) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(bool(x.Watched), 0)
+	b = pack.AppendNumber(b, has1)
+	return b
+}
+
+func readPackedRunSchedules(r *pack.Reader, x *RunSchedules) {
+	has1 := r.Mask(1)
+	x.Watched = has1&(1<<0) != 0
 }
 
 func appendPackedModelBackupPoint(b []byte, x *model.BackupPoint) []byte {
@@ -5117,6 +5131,7 @@ func appendPackedChangeSafeguardsPatch(b []byte, x *change.SafeguardsPatch) []by
 	has1 |= pack.Bit(x.SnapshotEvery != nil, 0)
 	has1 |= pack.Bit(x.Keep != nil, 1)
 	has1 |= pack.Bit(x.Protected != nil, 2)
+	has1 |= pack.Bit(x.RecoverAfter != nil, 3)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.SnapshotEvery)))
@@ -5127,11 +5142,14 @@ func appendPackedChangeSafeguardsPatch(b []byte, x *change.SafeguardsPatch) []by
 	if has1&(1<<2) != 0 {
 		b = pack.AppendNumber(b, pack.Bit(bool((*x.Protected)), 0))
 	}
+	if has1&(1<<3) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.RecoverAfter)))
+	}
 	return b
 }
 
 func readPackedChangeSafeguardsPatch(r *pack.Reader, x *change.SafeguardsPatch) {
-	has1 := r.Mask(3)
+	has1 := r.Mask(4)
 	if has1&(1<<0) != 0 {
 		x.SnapshotEvery = new(int)
 		(*x.SnapshotEvery) = int(r.Number())
@@ -5143,6 +5161,10 @@ func readPackedChangeSafeguardsPatch(r *pack.Reader, x *change.SafeguardsPatch) 
 	if has1&(1<<2) != 0 {
 		x.Protected = new(bool)
 		(*x.Protected) = r.Mask(1) != 0
+	}
+	if has1&(1<<3) != 0 {
+		x.RecoverAfter = new(int)
+		(*x.RecoverAfter) = int(r.Number())
 	}
 }
 
@@ -5755,6 +5777,9 @@ var (
 		Certificate *model.APICertificate
 	}(SetAPICertificate{})
 	_ = struct {
+		Watched bool
+	}(RunSchedules{})
+	_ = struct {
 		Version id.Version
 		Taken   model.Time
 	}(model.BackupPoint{})
@@ -5983,8 +6008,9 @@ var (
 		SnapshotEvery *int
 		Keep          *int
 		Protected     *bool
+		RecoverAfter  *int
 	}(change.SafeguardsPatch{})
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x7797cd96
+const PackedLayout = 0xbd74f699

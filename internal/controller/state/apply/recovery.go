@@ -2,8 +2,12 @@ package apply
 
 import (
 	"fmt"
+	"math"
+	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/place"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -61,4 +65,62 @@ func (w *write) recoverFromEarlier(target id.VM) {
 		w.toTell = append(w.toTell, tiding{v.Tenant, v.ID, fmt.Sprintf("the recovery of %s gives up the damaged %s", v.ID, w.FindSnapshot(v.Recovering))})
 		w.commit(d)
 	}
+}
+
+// followLoss comes before and after a change in whether a host is live.
+func (w *write) followLoss(h *store.HostEntry) {
+	if w.WhyUnsettled() != "" {
+		w.Settings().UnsettledAt = w.at
+	}
+	switch lost := len(w.Ledger().Host(h.ID).Sessions) == 0; {
+	case !lost:
+		h.LostAt = 0
+	case h.LostAt == 0:
+		h.LostAt = w.at
+		for _, s := range slices.Collect(w.SchedulesAt(h.ID, math.MaxInt64)) {
+			w.awaitRecovery(s.VM)
+		}
+	}
+}
+
+// awaitRecovery gives a schedule a turn when its VM's wait ends.
+func (w *write) awaitRecovery(v id.VM) {
+	w.editSchedule(v, func(s *model.Schedule) {
+		if due := w.RecoveryDue(s); due != 0 {
+			s.Turn = min(s.Turn, max(due, w.at.Add(recoveryRetry)))
+		}
+	})
+}
+
+// recoveryRetry is how often a VM that is overdue tries again.
+const recoveryRetry = 30 * time.Second
+
+// recoverOverdue recovers those of some VMs that have waited long enough. For each that it cannot, it returns the end of a sentence that says why.
+func (w *write) recoverOverdue(turns []*model.Schedule, watched bool) map[id.VM]string {
+	if w.WhyUnsettled() != "" {
+		w.Settings().UnsettledAt = w.at
+	}
+	d, p, unrecovered := w.newDraft(), place.New(w.View), map[id.VM]string{}
+	for _, s := range turns {
+		due := w.RecoveryDue(s)
+		if due == 0 {
+			continue
+		}
+		v := w.VM(s.Tenant, model.VMRef{ID: s.VM})
+		from, obstacle := w.AutomaticRecoveryOf(v)
+		if from != nil && due <= w.at && watched {
+			placed := *v
+			placed.RecoverFrom(from)
+			if to := p.Choose(&placed, v.Host); to != 0 {
+				d.Recover(d.VMs.Edit(v.ID, v), from, to)
+			} else {
+				obstacle = "no other host can take it"
+			}
+		}
+		if obstacle != "" {
+			unrecovered[v.ID] = ", and the VM does not recover by itself, since " + obstacle
+		}
+	}
+	w.commitMoves(d, "the host has been lost for as long as each was to wait")
+	return unrecovered
 }

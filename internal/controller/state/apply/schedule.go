@@ -11,7 +11,10 @@ import (
 )
 
 // RunSchedules gives some schedules their turn, if that has come by the command's time. So a new leader needs to know nothing of the last one's.
-type RunSchedules struct{}
+type RunSchedules struct {
+	// Watched says that the leader has been able to hear hosts for a while. Without that, a host may only have had nobody to rejoin, so no VM is recovered.
+	Watched bool `cbor:"1,keyasint,omitempty"`
+}
 
 const (
 	// SchedulesAtOnce bounds the work of one command.
@@ -20,9 +23,11 @@ const (
 	firstRetry, longestRetry = 10 * time.Second, 5 * time.Minute
 )
 
-func (w *write) runSchedules(*RunSchedules) {
-	for _, due := range w.SchedulesToRun(w.at, SchedulesAtOnce) {
-		w.runSchedule(w.VM(due.Tenant, model.VMRef{ID: due.VM}))
+func (w *write) runSchedules(c *RunSchedules) {
+	turns := w.SchedulesToRun(w.at, SchedulesAtOnce)
+	unrecovered := w.recoverOverdue(turns, c.Watched)
+	for _, turn := range turns {
+		w.runSchedule(w.VM(turn.Tenant, model.VMRef{ID: turn.VM}), unrecovered[turn.VM])
 	}
 }
 
@@ -36,7 +41,8 @@ func (w *write) editSchedule(v id.VM, edit func(*model.Schedule)) {
 	}
 }
 
-func (w *write) runSchedule(v *model.VM) {
+// runSchedule takes what has kept the VM from being recovered, if anything has.
+func (w *write) runSchedule(v *model.VM, unrecovered string) {
 	t := w.TenantEntry(v.Tenant)
 	wait := func(pause time.Duration, queued bool, why string) {
 		w.editSchedule(v.ID, func(s *model.Schedule) {
@@ -51,7 +57,10 @@ func (w *write) runSchedule(v *model.VM) {
 		w.editSchedule(v.ID, func(s *model.Schedule) { s.Since, s.Failures = w.at, 0 })
 		wait(longestRetry, false, "it rests while the tenant is suspended, or the VM has no data")
 	case !w.HostEntry(v.Host).TakesSnapshotWork():
-		w.failSchedule(v.ID, "the VM's host is down or lacks its store")
+		w.failSchedule(v.ID, "the VM's host is down or lacks its store"+unrecovered)
+		w.awaitRecovery(v.ID)
+	case w.Schedule(v.ID).Due > w.at: // The turn was for a recovery.
+		w.editSchedule(v.ID, func(s *model.Schedule) { s.Turn = s.Due })
 	case v.NextDisk != 0 || !w.Disk(v.Disk).IsMade():
 		wait(firstRetry, false, "it waits until the VM's disk has been made, moved or replaced")
 	case w.IsBusyFor(v):
@@ -89,6 +98,7 @@ func (w *write) followSchedule(was, now *model.VM) {
 		w.StoreSchedule(model.Diff[model.Schedule]{Before: w.Schedule(was.ID)})
 	case was == nil || was.Safeguards.SnapshotEvery == 0:
 		first := &model.Schedule{VM: now.ID, Tenant: now.Tenant, Host: now.Host, Every: now.Safeguards.SnapshotEvery, Due: w.at, Turn: w.at, Since: w.at}
+		first.RecoverAfter = now.Safeguards.RecoverAfter
 		w.StoreSchedule(model.Diff[model.Schedule]{After: first})
 		w.followSaved(now.ID)
 	default:
@@ -96,8 +106,11 @@ func (w *write) followSchedule(was, now *model.VM) {
 			if s.Every != now.Safeguards.SnapshotEvery || was.Host == now.Host && was.Disk != now.Disk {
 				s.Due, s.Since = min(s.Due, w.at), w.at
 			}
-			s.Host, s.Every = now.Host, now.Safeguards.SnapshotEvery
-			if s.Due <= w.at { // The edit may have removed what was in the way.
+			s.Host, s.Every, s.RecoverAfter = now.Host, now.Safeguards.SnapshotEvery, now.Safeguards.RecoverAfter
+			if was.Host != now.Host { // Its failures were those of the other host.
+				s.Failures, s.Problem = 0, ""
+			}
+			if s.Due <= w.at || w.RecoveryDue(s) != 0 { // The edit may have removed what was in the way.
 				s.Turn = min(s.Turn, w.at)
 			}
 		})

@@ -77,6 +77,7 @@ func (w *write) rollOut(c *rollout.Command) {
 		w.touch(id.Fleet)
 	}
 	if outcome.Resumed {
+		w.Settings().UnsettledAt = w.at
 		for _, h := range w.HostsByName() {
 			w.unbindRestored(w.EditHost(h))
 		}
@@ -109,8 +110,10 @@ func (w *write) forgetRunning(h *store.HostEntry) {
 func (w *write) followLease(h *store.HostEntry) {
 	w.touch(id.Fleet)
 	w.followDarkness(h)
+	w.followLoss(h)
 	if live := w.Ledger().Live(h.ID); live != h.Live {
 		w.UpdateHost(h, func() { h.Live = live })
+		w.followLoss(h)
 	}
 	if !h.Live {
 		w.keepDiscarded(h)

@@ -14,6 +14,7 @@ type SafeguardsPatch struct {
 	SnapshotEvery *int  `cbor:"1,keyasint,omitzero"`
 	Keep          *int  `cbor:"2,keyasint,omitzero"`
 	Protected     *bool `cbor:"3,keyasint,omitzero"`
+	RecoverAfter  *int  `cbor:"4,keyasint,omitzero"`
 }
 
 // isZeroOrWithin takes seconds.
@@ -26,6 +27,8 @@ func (p *SafeguardsPatch) check() *model.Error {
 	case p == nil:
 	case !isZeroOrWithin(p.SnapshotEvery, model.ShortestSnapshotInterval, model.LongestSnapshotInterval):
 		return model.Refuse(model.CodeInvalid, "snapshot_every_seconds", "the time between snapshots must be from a minute to a year")
+	case !isZeroOrWithin(p.RecoverAfter, model.ShortestSnapshotInterval, model.LongestSnapshotInterval):
+		return model.Refuse(model.CodeInvalid, "recover_after_seconds", "the wait before a recovery must be from a minute to a year")
 	case p.Keep != nil && (*p.Keep < 1 || *p.Keep > model.MaxKeep):
 		return model.Refuse(model.CodeInvalid, "snapshot_keep", "a schedule keeps from 1 to %d snapshots", model.MaxKeep)
 	}
@@ -41,7 +44,12 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 	if p.SnapshotEvery != nil {
 		g.SnapshotEvery = model.Seconds(*p.SnapshotEvery)
 	}
+	if p.RecoverAfter != nil {
+		g.RecoverAfter = model.Seconds(*p.RecoverAfter)
+	}
 	switch {
+	case g.SnapshotEvery == 0 && g.RecoverAfter != 0:
+		return model.Refuse(model.CodeInvalid, "recover_after_seconds", "a VM that recovers by itself needs a schedule of snapshots; give it one, or turn its recovery off")
 	case g.SnapshotEvery == 0 && p.Keep != nil:
 		return model.Refuse(model.CodeInvalid, "snapshot_keep", "the VM has no schedule whose snapshots it could keep; say how often to take them")
 	case g.SnapshotEvery == 0:

@@ -41,6 +41,8 @@ type Host struct {
 	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Live follows the ledger: the host has a session that may hold a lease.
 	Live bool `cbor:"10,keyasint,omitempty"`
+	// LostAt is when its last lease ended, and is zero while it may hold one.
+	LostAt Time `cbor:"1340,keyasint,omitempty"`
 	// Release is that of its agent. Agents before 0.3.0 did not say.
 	Release string `cbor:"11,keyasint,omitempty"`
 	// CutOff says that it reaches the controllers only through witnesses, and so cannot start a new VM.
@@ -83,3 +85,6 @@ func (h *Host) ReaddressedBy(n *HostNote) bool {
 	exposed, sheltered, unreported := h.AddressesAfter(n)
 	return !slices.Equal(h.Resolvers, n.Resolvers) || !slices.Equal(h.Exposed, exposed) || !slices.Equal(h.Sheltered, sheltered) || h.Unreported != unreported
 }
+
+// IsMissed reports whether it has no live session, and is neither new nor emptied by the operator.
+func (h *Host) IsMissed() bool { return !h.Live && h.Kind != 0 && (!h.Cordoned || h.VMs > 0) }

@@ -485,7 +485,7 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(bool(x.HasUnlistedDisk), 43)
 	has1 |= pack.Bit(bool(x.DiskLost), 44)
 	has1 |= pack.Bit(x.LimitsMark != "", 45)
-	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected), 46)
+	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected) || x.Safeguards.RecoverAfter != 0, 46)
 	has1 |= pack.Bit(x.Recovering != 0, 47)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
@@ -1448,6 +1448,7 @@ func appendPackedSafeguards(b []byte, x *Safeguards) []byte {
 	has1 |= pack.Bit(x.SnapshotEvery != 0, 0)
 	has1 |= pack.Bit(x.Keep != 0, 1)
 	has1 |= pack.Bit(bool(x.Protected), 2)
+	has1 |= pack.Bit(x.RecoverAfter != 0, 3)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.SnapshotEvery))
@@ -1455,11 +1456,14 @@ func appendPackedSafeguards(b []byte, x *Safeguards) []byte {
 	if has1&(1<<1) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Keep))
 	}
+	if has1&(1<<3) != 0 {
+		b = pack.AppendNumber(b, uint64(x.RecoverAfter))
+	}
 	return b
 }
 
 func readPackedSafeguards(r *pack.Reader, x *Safeguards) {
-	has1 := r.Mask(3)
+	has1 := r.Mask(4)
 	if has1&(1<<0) != 0 {
 		x.SnapshotEvery = Seconds(r.Number())
 	}
@@ -1467,6 +1471,9 @@ func readPackedSafeguards(r *pack.Reader, x *Safeguards) {
 		x.Keep = uint8(r.Number())
 	}
 	x.Protected = has1&(1<<2) != 0
+	if has1&(1<<3) != 0 {
+		x.RecoverAfter = Seconds(r.Number())
+	}
 }
 
 func appendPackedConsoleRelay(b []byte, x *ConsoleRelay) []byte {
@@ -1802,6 +1809,7 @@ var (
 		SnapshotEvery Seconds
 		Keep          uint8
 		Protected     bool
+		RecoverAfter  Seconds
 	}(Safeguards{})
 	_ = struct {
 		ID           vm.RescueID
@@ -1859,4 +1867,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xfb0c1657
+const PackedLayout = 0xc2811cf5

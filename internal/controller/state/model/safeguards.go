@@ -18,6 +18,8 @@ type Safeguards struct {
 	Keep          uint8   `cbor:"2,keyasint,omitempty"`
 	// Protected refuses whatever would delete the VM, or reset, replace or discard its disk.
 	Protected bool `cbor:"3,keyasint,omitempty"`
+	// RecoverAfter, unless zero, has the log recover the VM once its host has been lost for so long. That needs a Schedule.
+	RecoverAfter Seconds `cbor:"4,keyasint,omitempty"`
 }
 
 const (
@@ -31,6 +33,7 @@ func (g Safeguards) AddValues(out Values) {
 	out.Number("snapshot_every_seconds", int(g.SnapshotEvery))
 	out.Number("snapshot_keep", int(g.Keep))
 	out.Flag("protected", g.Protected)
+	out.Number("recover_after_seconds", int(g.RecoverAfter))
 }
 
 // CheckNotProtected takes what would be done, as in "be deleted".
@@ -44,10 +47,11 @@ func (v *VM) CheckNotProtected(deed string) *Error {
 // Schedule is how far the log has come with a VM's scheduled snapshots. Only a VM that has asked for those has one. A stored one is never written to.
 type Schedule struct {
 	// These are as the VM has them.
-	VM     id.VM     `cbor:"1,keyasint"`
-	Tenant id.Tenant `cbor:"2,keyasint"`
-	Host   id.Host   `cbor:"3,keyasint"`
-	Every  Seconds   `cbor:"4,keyasint"`
+	VM           id.VM     `cbor:"1,keyasint"`
+	Tenant       id.Tenant `cbor:"2,keyasint"`
+	Host         id.Host   `cbor:"3,keyasint"`
+	Every        Seconds   `cbor:"4,keyasint"`
+	RecoverAfter Seconds   `cbor:"12,keyasint,omitempty"`
 	// Due is when the next snapshot is owed. Turn is when the log next looks at the schedule, which is later while something is in the way.
 	Due  Time `cbor:"5,keyasint"`
 	Turn Time `cbor:"6,keyasint"`

@@ -18,6 +18,8 @@ type Settings struct {
 	Repository         Repository      `cbor:"420,keyasint,omitzero"`
 	DefaultLimits      vm.Limits       `cbor:"520,keyasint,omitzero"` // those that the operator has set
 	RemovedImages      [][32]byte      `cbor:"75,keyasint,omitempty"` // the latest
+	// UnsettledAt is when something last ruled out automatic recoveries. Their waits count from then at the earliest.
+	UnsettledAt Time `cbor:"1340,keyasint,omitempty"`
 	// ForgottenFailure is the newest failed operation, of any tenant, that is no longer kept.
 	ForgottenFailure id.Version `cbor:"61,keyasint,omitempty"`
 }

@@ -42,7 +42,9 @@ func (s *Txn) UpdateHost(h *HostEntry, edit func()) {
 		return
 	}
 	was, wasOpen := SlotOf(&h.Host), h.Open()
+	s.missedHosts -= model.CountTrue(h.IsMissed())
 	edit()
+	s.missedHosts += model.CountTrue(h.IsMissed())
 	now := SlotOf(&h.Host)
 	if now == was && h.Open() == wasOpen {
 		return
@@ -176,6 +178,7 @@ func (s *Txn) DropHost(h *HostEntry) {
 	if h.Open() {
 		s.openHosts.Remove(s.gen, SlotOf(&h.Host))
 	}
+	s.missedHosts -= model.CountTrue(h.IsMissed())
 	s.CountInZone(h.Zone, -1)
 	s.slowHosts.Delete(s.gen, h.ID)
 	s.hostNames.Delete(s.gen, fold.Text(h.Name))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -20,6 +21,7 @@ func (s *Txn) FinishLoading(savedAs []fingerprint.Sum) {
 	s.loading, s.savedAs, s.loaded = false, savedAs, s.ledger.Version()
 	for h := range s.hosts.Values() {
 		s.listIfOpen(h)
+		s.missedHosts += model.CountTrue(h.IsMissed())
 	}
 	s.IndexAllAddresses()
 }

@@ -50,3 +50,41 @@ func (s *View) censusIsOpen() bool {
 	}
 	return false
 }
+
+// MissedHosts counts those that are model.Host.IsMissed.
+func (s *View) MissedHosts() int { return s.missedHosts }
+
+// WhyUnsettled says why no VM may be recovered unasked now, if that is so. When many hosts are lost, the fault is more likely the network's
+// than theirs, and to recover their VMs would give up writes for nothing.
+func (s *View) WhyUnsettled() string {
+	switch {
+	case s.ledger.Held():
+		return "a restore or an upgrade of the cluster is under way"
+	case s.missedHosts > 2 && 20*s.missedHosts > s.HostCount():
+		return "over 5% of the hosts are lost"
+	}
+	return ""
+}
+
+// RecoveryDue is when the wait ends of a VM that recovers by itself. It is zero for any other, and while its host is not lost.
+func (s *View) RecoveryDue(of *model.Schedule) model.Time {
+	if lost := s.hosts.Get(of.Host).LostAt; lost != 0 && of.RecoverAfter != 0 {
+		return max(lost, s.settings.UnsettledAt).Add(of.RecoverAfter.Duration())
+	}
+	return 0
+}
+
+// AutomaticRecoveryOf is RecoveryOf for a recovery that nobody has asked for now, and so takes more care.
+func (s *View) AutomaticRecoveryOf(v *model.VM) (from *model.DiskSnapshot, obstacle string) {
+	switch {
+	case s.WhyUnsettled() != "":
+		return nil, s.WhyUnsettled()
+	case v.Stopped:
+		return nil, "it is stopped"
+	case v.Rescue != nil:
+		return nil, "it is in rescue"
+	case s.Disk(v.Disk).Doubted:
+		return nil, "the cluster has been restored, and may have forgotten its latest snapshots"
+	}
+	return s.RecoveryOf(v)
+}

@@ -23,6 +23,7 @@ type fleet struct {
 	openHosts       OpenHosts
 	zones           cow.Sorted[string, int] // how many hosts each has
 	slowHosts       cow.Map[id.Host, struct{}]
+	missedHosts     int
 	hostsInPools    cow.Map[id.Host, bool]
 	staged          cow.Sorted[id.Disk, *model.Disk]
 	copies          cow.Map[id.Disk, id.Disk] // the staged disk that is filled from each

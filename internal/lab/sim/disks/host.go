@@ -38,6 +38,8 @@ type host struct {
 	emptied bool
 	guests  map[id.VM]*guest
 	agent
+	// heldAt is the last time at which it may have held a lease, or a restore was held.
+	heldAt time.Time
 }
 
 type agent struct {

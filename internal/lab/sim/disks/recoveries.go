@@ -2,6 +2,7 @@ package disks
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
@@ -12,6 +13,11 @@ import (
 
 // RecoveredWell is the promise of recoveries, beside those that hold for any switch of disks.
 const RecoveredWell Promise = "A recovery is from a dead host, and to the VM's newest sound snapshot"
+
+// RecoveredUnasked is the promise of the recoveries that the log begins.
+const RecoveredUnasked Promise = "A VM recovers by itself only if it has asked to, after its wait, and not in a restore"
+
+const recoveryWait = 2 * time.Minute
 
 // RunWithRecoveries has hosts die under scheduled VMs, and lets anything happen while those are recovered.
 func RunWithRecoveries(seed uint64, trace func(string)) Outcome {
@@ -55,6 +61,7 @@ func (w *world) playDeath(v *model.VM) {
 	case 1:
 		w.rest(quietRounds)
 		w.restore()
+		w.runSchedules(2 * recoveryWait)
 	case 2:
 		for range 200 {
 			w.step()
@@ -63,8 +70,14 @@ func (w *world) playDeath(v *model.VM) {
 	w.rest(quietRounds)
 }
 
+// recover has the VM do it by itself, or asks as its tenant, or as the operator.
 func (w *world) recover(v *model.VM) {
-	if w.IntN(2) == 0 {
+	if how := w.IntN(3); how == 0 {
+		w.safeguard(v, change.SafeguardsPatch{RecoverAfter: new(int(recoveryWait / time.Second))})
+		for range 5 {
+			w.runSchedules(recoveryWait / 3)
+		}
+	} else if how == 1 {
 		w.edit(v, "recover", change.Edit{RecoverVM: &model.VMRef{ID: v.ID}})
 	} else if w.empty(&operation{what: "drain from snapshots"}, &apply.DrainHost{Host: v.Host, FromSnapshots: true}) {
 		w.uncordon(w.host(v.Host))
@@ -72,7 +85,12 @@ func (w *world) recover(v *model.VM) {
 }
 
 // followRecoveries comes after each command. Nobody has asked for the old disk's deletion, so the other checks want that kept.
-func (w *world) followRecoveries(before *store.View) {
+func (w *world) followRecoveries(before *store.View, unasked bool) {
+	for _, h := range w.hosts {
+		if len(before.Ledger().Host(h.id).Sessions) > 0 || before.Ledger().Held() {
+			h.heldAt = w.now
+		}
+	}
 	for _, v := range w.vms() {
 		was := before.FindVM(v.ID)
 		if v.Recovering == 0 || was == nil || was.Disk == v.Disk {
@@ -82,6 +100,12 @@ func (w *world) followRecoveries(before *store.View) {
 		w.dropClaims(v.ID)
 		for _, disk := range disksInUse(was) {
 			w.truth.abandoned[disk] = w.epoch
+		}
+		if unasked {
+			w.saw("a VM recovers by itself", v.Name)
+			if lost := w.now.Sub(w.host(was.Host).heldAt); was.Safeguards.RecoverAfter == 0 || lost < recoveryWait {
+				w.fail(RecoveredUnasked, "%s does so after %v", v.Name, lost)
+			}
 		}
 		later := slices.ContainsFunc(w.log.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool {
 			return s.IsSound() && s.Version > w.log.FindSnapshot(v.Recovering).Version

@@ -87,7 +87,7 @@ func (w *world) holdASnapshot() {
 func (w *world) runSchedules(after time.Duration) {
 	w.now = w.now.Add(after)
 	if w.log.SchedulesToRun(model.TimeOf(w.now), 1) != nil {
-		w.apply(apply.Command{RunSchedules: &apply.RunSchedules{}})
+		w.apply(apply.Command{RunSchedules: &apply.RunSchedules{Watched: true}})
 	}
 }
 
@@ -154,6 +154,6 @@ func (w *world) checkProtected(before *store.View) {
 // liftProtections also ends the schedules, so that all can be deleted.
 func (w *world) liftProtections() {
 	for _, v := range w.vms() {
-		w.safeguard(v, change.SafeguardsPatch{SnapshotEvery: new(0), Protected: new(false)})
+		w.safeguard(v, change.SafeguardsPatch{SnapshotEvery: new(0), RecoverAfter: new(0), Protected: new(false)})
 	}
 }

@@ -199,7 +199,7 @@ func (w *world) apply(c apply.Command) model.Result {
 	w.amend(&result)
 	if before != nil {
 		w.checkProtected(before)
-		w.followRecoveries(before)
+		w.followRecoveries(before, c.RunSchedules != nil)
 	}
 	return result
 }

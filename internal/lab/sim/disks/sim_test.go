@@ -60,7 +60,7 @@ func TestSchedulesKeepTheirPromises(t *testing.T) {
 }
 
 func TestRecoveriesKeepTheirPromises(t *testing.T) {
-	playSeeds(t, RunWithRecoveries, *seeds/8, []string{"done: recover", "done: drain from snapshots", "failed: drain from snapshots", "a host dies in a recovery", "a backup is restored"})
+	playSeeds(t, RunWithRecoveries, *seeds/8, []string{"done: recover", "done: drain from snapshots", "failed: drain from snapshots", "a host dies in a recovery", "a VM recovers by itself", "a backup is restored"})
 }
 
 // playSeeds also wants each of some paths to be taken.
