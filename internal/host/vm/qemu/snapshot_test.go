@@ -88,7 +88,7 @@ func (c *cluster) useBucket(at vm.Location) (_ *gate, secret string) {
 	})
 	set := exec.Command(programPath, "snapshot-repository", "set", "http://"+host+address.Path)
 	set.Env = []string{"PALISADE_CONFIG=" + local.AccessPath(c.dir), "AWS_ACCESS_KEY_ID=" + at.AccessKey, "AWS_SECRET_ACCESS_KEY=" + string(at.SecretKey)}
-	if out, err := set.CombinedOutput(); err != nil || !strings.Contains(string(out), "2 reach it") {
+	if out, err := set.CombinedOutput(); err != nil || !strings.Contains(string(out), fmt.Sprint(len(c.Hosts), " reach it")) {
 		c.t.Fatalf("%v: %s", err, out)
 	}
 	return g, string(at.SecretKey)
