@@ -128,3 +128,19 @@ tests:
             exp_annotations:
               summary: "The API's certificate has expired, or soon will. Give a new one to `palisade api-certificate set`."
       - {alertname: PalisadeAPICertificateEnding, eval_time: 15m, exp_alerts: []}
+  - name: late and failing schedules are raised together, as the leader counts them
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x10}
+      - {series: 'palisade_is_leader{instance="b"}', values: 0x10}
+      - {series: 'palisade_snapshot_schedules{instance="a", state="on_time"}', values: 90x10}
+      - {series: 'palisade_snapshot_schedules{instance="a", state="late"}', values: 1x10}
+      - {series: 'palisade_snapshot_schedules{instance="a", state="failing"}', values: 2x10}
+      - {series: 'palisade_snapshot_schedules{instance="b", state="late"}', values: 50x10}
+    alert_rule_test:
+      - alertname: PalisadeSnapshotsLate
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "VMs whose scheduled snapshots are failing or late: 3. `palisade status` names them, and says why."

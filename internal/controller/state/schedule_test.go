@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func safeguard(name string, p change.SafeguardsPatch) change.Edit {
@@ -155,4 +156,13 @@ func TestABadScheduleIsRefusedWithItsCause(t *testing.T) {
 	bare := guestFixture(t)
 	bare.runGuest("db")
 	bare.refused(bare.edits(hourly("db", 1)), model.CodeConflict, "no place for snapshots")
+}
+
+func TestAScheduleSavesNoDiskThatARestoreMayHaveBroughtBack(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 1))
+	f.save("db")
+	f.restore()
+	f.report(f.vm("db"), vm.Running, "")
+	equal(t, "it waits for the census", f.turn("db") == nil && strings.Contains(f.schedule("db").Problem, "every host has reported"), true)
 }

@@ -8,9 +8,15 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-func TestASheetOfRelease040OpensAndMerges(t *testing.T) {
+func TestSheetsOfEarlierReleasesOpenAndMerge(t *testing.T) {
+	for _, release := range []string{"0.4.0", "0.5.0"} {
+		t.Run(release, func(t *testing.T) { opensAndMerges(t, "testdata/"+release) })
+	}
+}
+
+func opensAndMerges(t *testing.T, folder string) {
 	dir := t.TempDir()
-	must(0, os.CopyFS(dir, os.DirFS("testdata/0.4.0")))
+	must(0, os.CopyFS(dir, os.DirFS(folder)))
 	s := Open(dir, quiet)
 	must(0, s.write(sheet{Period: Period{120, 130}, recorded: 10, rank: rank{8, 1}}, nil, handover{}, func(func(*row)) error { return nil }))
 	for _, merged := range []bool{false, true} {

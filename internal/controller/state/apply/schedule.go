@@ -63,6 +63,8 @@ func (w *write) runSchedule(v *model.VM, unrecovered string) {
 		w.editSchedule(v.ID, func(s *model.Schedule) { s.Turn = s.Due })
 	case v.NextDisk != 0 || !w.Disk(v.Disk).IsMade():
 		wait(firstRetry, false, "it waits until the VM's disk has been made, moved or replaced")
+	case w.Disk(v.Disk).AwaitsCensus: // Its guest may be an old copy, whose snapshots must not push the others out.
+		wait(firstRetry, false, "it waits until every host has reported its disks since the cluster was restored, or is declared off")
 	case w.IsBusyFor(v):
 		wait(longestRetry, true, "it waits for other snapshots on the VM's host")
 	default:
