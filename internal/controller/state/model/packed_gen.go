@@ -1676,6 +1676,7 @@ var (
 	_ = struct {
 		ID              id.VM
 		Tenant          id.Tenant
+		Safeguards      Safeguards
 		Name            string
 		Created         Time
 		Version         id.Version
@@ -1689,15 +1690,18 @@ var (
 		UserData        string
 		Stopped         bool
 		Suspended       bool
+		DiskLost        bool
+		HasUnlistedDisk bool
 		Boot            uint32
 		Force           bool
 		Resumes         bool
 		MakesDisk       bool
 		LastOff         bool
-		Held            Size
-		Placed          id.Version
 		Pinned          bool
 		HasRun          bool
+		Restored        bool
+		Held            Size
+		Placed          id.Version
 		Zone            string
 		Spread          Spread
 		Reported        vm.Phase
@@ -1709,14 +1713,10 @@ var (
 		NextDisk        id.Disk
 		Transfer        Transfer
 		Second          SecondHost
-		DiskLost        bool
 		Recovering      id.Snapshot
-		HasUnlistedDisk bool
 		Snapshot        id.Snapshot
 		DiskMiB         int
 		Serial          uint64
-		Restored        bool
-		Safeguards      Safeguards
 		Limits          vm.Limits
 		LimitsMark      string
 		Rescue          *Rescue

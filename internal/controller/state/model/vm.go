@@ -6,24 +6,29 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// VM is a virtual machine. View.Seen says how it is doing.
+// VM is a virtual machine. View.Seen says how it is doing. Each read unpacks a new one, so its small fields lie where they fill padding.
 type VM struct {
-	ID       id.VM             `cbor:"1,keyasint"`
-	Tenant   id.Tenant         `cbor:"2,keyasint"`
-	Name     string            `cbor:"3,keyasint" pack:"read"`
-	Created  Time              `cbor:"4,keyasint"`
-	Version  id.Version        `cbor:"5,keyasint"` // of the last edit; reports do not count
-	Addr     policy.Addr       `cbor:"6,keyasint" pack:"read"`
-	Host     id.Host           `cbor:"7,keyasint" pack:"read"`
-	Groups   []id.Group        `cbor:"8,keyasint,omitempty" pack:"read"` // ascending
-	Size     Size              `cbor:"9,keyasint"`
-	Labels   map[string]string `cbor:"10,keyasint,omitempty"`
-	Image    string            `cbor:"11,keyasint,omitempty"`
-	SSHKeys  []string          `cbor:"12,keyasint,omitempty"`
-	UserData string            `cbor:"13,keyasint,omitempty"`
-	Stopped  bool              `cbor:"14,keyasint,omitempty"` // what is wanted: its owner has stopped it, or it has crashed
+	ID         id.VM             `cbor:"1,keyasint"`
+	Tenant     id.Tenant         `cbor:"2,keyasint"`
+	Safeguards Safeguards        `cbor:"1340,keyasint,omitzero"`
+	Name       string            `cbor:"3,keyasint" pack:"read"`
+	Created    Time              `cbor:"4,keyasint"`
+	Version    id.Version        `cbor:"5,keyasint"` // of the last edit; reports do not count
+	Addr       policy.Addr       `cbor:"6,keyasint" pack:"read"`
+	Host       id.Host           `cbor:"7,keyasint" pack:"read"`
+	Groups     []id.Group        `cbor:"8,keyasint,omitempty" pack:"read"` // ascending
+	Size       Size              `cbor:"9,keyasint"`
+	Labels     map[string]string `cbor:"10,keyasint,omitempty"`
+	Image      string            `cbor:"11,keyasint,omitempty"`
+	SSHKeys    []string          `cbor:"12,keyasint,omitempty"`
+	UserData   string            `cbor:"13,keyasint,omitempty"`
+	Stopped    bool              `cbor:"14,keyasint,omitempty"` // what is wanted: its owner has stopped it, or it has crashed
 	// Suspended says that only its tenant's suspension has stopped it.
 	Suspended bool `cbor:"440,keyasint,omitempty"`
+	// DiskLost says that an operator has discarded its data. It is Stopped, and stays so until its owner resets, restores or imports its disk.
+	DiskLost bool `cbor:"1062,keyasint,omitempty"`
+	// HasUnlistedDisk says that it may have another disk on a host that has been removed, or that a restore has not heard.
+	HasUnlistedDisk bool `cbor:"1061,keyasint,omitempty"`
 	// Boot grows with every start, stop, reboot and move, and so outdates earlier reports.
 	Boot uint32 `cbor:"15,keyasint"`
 	// Force and Resumes are those of this Boot's vm.Spec.
@@ -33,12 +38,14 @@ type VM struct {
 	MakesDisk bool `cbor:"1060,keyasint,omitempty"`
 	// LastOff says that its host's last report, on this Boot or an earlier one, was that no guest runs.
 	LastOff bool `cbor:"540,keyasint,omitempty"`
+	Pinned  bool `cbor:"17,keyasint,omitempty"` // an operator chose Host
+	HasRun  bool `cbor:"18,keyasint,omitempty"` // on Host, with its present disk if it has one
+	// Restored says that Boot has not changed since a restore.
+	Restored bool `cbor:"72,keyasint,omitempty"`
 	// Held is the size of a guest that may still run from before the VM was resized. See taken.
 	Held Size `cbor:"63,keyasint,omitzero"`
 	// Placed is the version that put it on Host. Its network opens when that is enforced, unless it was moved live.
 	Placed id.Version `cbor:"16,keyasint"`
-	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
-	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, with its present disk if it has one
 	// Zone is the one that its owner has asked for, or empty. Host is always in it.
 	Zone   string `cbor:"840,keyasint,omitempty"`
 	Spread Spread `cbor:"841,keyasint,omitzero"`
@@ -55,22 +62,14 @@ type VM struct {
 	NextDisk id.Disk    `cbor:"75,keyasint,omitempty"`
 	Transfer Transfer   `cbor:"77,keyasint,omitzero"`
 	Second   SecondHost `cbor:"90,keyasint,omitzero"`
-	// DiskLost says that an operator has discarded its data. It is Stopped, and stays so until its owner resets, restores or imports its disk.
-	DiskLost bool `cbor:"1062,keyasint,omitempty"`
 	// Recovering, unless zero, is the snapshot of which its Disk is still to be made, since its former host is dead. It goes with the VM to any other.
 	Recovering id.Snapshot `cbor:"1341,keyasint,omitempty"`
-	// HasUnlistedDisk says that it may have another disk on a host that has been removed, or that a restore has not heard.
-	HasUnlistedDisk bool `cbor:"1061,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it was created from, in place of an Image. It may have been deleted since.
 	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 	// DiskMiB is zero if it has no disk, or if that has its image's size and no host has fetched the image yet.
 	DiskMiB int `cbor:"76,keyasint,omitempty"`
 	// Serial is that of its Instance, and is the id of its Disk if it has one. It is random, so that no other history of the log repeats it.
 	Serial uint64 `cbor:"70,keyasint,omitempty"`
-	// Restored says that Boot has not changed since a restore.
-	Restored bool `cbor:"72,keyasint,omitempty"`
-
-	Safeguards Safeguards `cbor:"1340,keyasint,omitzero"`
 
 	// Limits are those that the operator has given it. See LimitsOf.
 	Limits vm.Limits `cbor:"520,keyasint,omitzero"`
