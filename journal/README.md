@@ -110,6 +110,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A new address is shut by its own machine](decisions/shield.md)
 - [The simulation](decisions/simulation.md)
 - [Finding a host that is slow](decisions/slow-hosts.md)
+- [The log schedules snapshots, and a recovery is a switch of disks](decisions/schedules-and-recovery.md)
 - [The snapshots' keys](decisions/snapshot-keys.md)
 - [Readers get frozen copies of the state](decisions/snapshots.md) (partly superseded)
 - [A small tree of our own beneath the sorted containers](decisions/sorted-containers.md)
