@@ -43,15 +43,17 @@ test-excess:
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.
-# A process holds one cluster at a time, so four share the tests. QEMU_TESTS has the flags of each.
+# A process holds one cluster at a time, so five share the tests. QEMU_TESTS has the flags of each.
+# A dead host's guests mostly wait, for an interval of their schedules and then for their recovery.
 LIVE_TESTS = LiveMove|EveryPage
 FLEET_TESTS = Recipe|TooBusy|ToACPU
 COPY_TESTS = Snapshot|Export|Layer|Rescued
-QEMU_TESTS = '-run $(LIVE_TESTS)' '-run $(FLEET_TESTS)' '-run $(COPY_TESTS) -skip $(LIVE_TESTS)|$(FLEET_TESTS)' '-skip $(LIVE_TESTS)|$(FLEET_TESTS)|$(COPY_TESTS)'
+RECOVERY_TESTS = ScheduledSnapshots
+QEMU_TESTS = '-run $(LIVE_TESTS)' '-run $(FLEET_TESTS)' '-run $(RECOVERY_TESTS)' '-run $(COPY_TESTS) -skip $(LIVE_TESTS)|$(FLEET_TESTS)|$(RECOVERY_TESTS)' '-skip $(LIVE_TESTS)|$(FLEET_TESTS)|$(COPY_TESTS)'
 GUEST_ENV = PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1
 GUEST_TEST = go test -count 1 -timeout 20m -exec 'unshare --pid --mount-proc --kill-child'
 test-qemu: build bin/guest.qcow2
-	printf '%s\n' $(QEMU_TESTS) | $(GUEST_ENV) xargs -L 1 -P 4 $(GUEST_TEST) ./internal/host/vm/qemu
+	printf '%s\n' $(QEMU_TESTS) | $(GUEST_ENV) xargs -L 1 -P 5 $(GUEST_TEST) ./internal/host/vm/qemu
 	$(GUEST_ENV) $(GUEST_TEST) -run InABrowser ./internal/controller/console
 
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)

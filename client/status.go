@@ -15,6 +15,7 @@ import (
 type Status struct {
 	Healthy      bool           `json:"healthy"`
 	Problems     []string       `json:"problems" doc:"Empty when healthy."`
+	Warnings     []string       `json:"warnings,omitempty" doc:"Troubles of single tenants, which leave the cluster healthy."`
 	Quorum       bool           `json:"quorum"`
 	Withheld     bool           `json:"withheld,omitempty" doc:"Without a quorum the token cannot be checked, so all about tenants, VMs and hosts is empty or absent."`
 	Epoch        Epoch          `json:"epoch"`

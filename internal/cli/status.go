@@ -84,6 +84,9 @@ func drawVerdict(t Table, status *client.Status) {
 	for _, problem := range status.Problems {
 		t.Line("problem: %s", problem)
 	}
+	for _, warning := range status.Warnings {
+		t.Line("warning: %s", warning)
+	}
 	if len(status.KeptDisks) > 0 {
 		t.Line("note: hosts keep disks that no VM has (see `palisade disk list --kept`): %s", counted(status.KeptDisks, "%d on %s"))
 	}

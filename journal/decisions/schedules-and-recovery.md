@@ -31,6 +31,8 @@ Each VM's slot is a hash of its id within the interval. A host gets at most the 
 
 **A scheduled snapshot gives way.** One by hand refuses growth, resets and restores with `conflict`. On a schedule that would have failed a Terraform apply at random.
 
+**One tenant cannot fail the operator's `status`.** At first any late or failing schedule did, so a tenant at its quota, or one that asked for a large disk each minute, would have stopped every script that waits for a healthy cluster. A failure now records whether the tenant caused it, and hosts mark a snapshot that its guest broke off. Lateness alone only warns, since nothing tells a slow repository from too short an interval.
+
 ## How a VM comes back
 
 | option | verdict |

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // withRepository has two hosts of real guests that reach a repository, and the image debian.
@@ -38,12 +40,26 @@ func TestAFailingScheduleShowsInItsVMTheStatusAndTheTrail(t *testing.T) {
 	if s := apitest.Must(acme.VM(ctx, "db")).SnapshotSchedule; !s.Failing || !strings.Contains(s.Problem, "the quota is 0") {
 		t.Errorf("the schedule is %+v", s)
 	}
-	problems := apitest.Must(c.Operator.Status(ctx)).Problems
-	if !slices.ContainsFunc(problems, func(p string) bool {
-		return strings.Contains(p, "failing or late: acme/db (tenant acme has 0 snapshots")
-	}) {
-		t.Errorf("the problems are %q", problems)
+	wantStatus := func(problem, warning string) {
+		t.Helper()
+		status := apitest.Must(c.Operator.Status(ctx))
+		for _, list := range []struct {
+			lines []string
+			want  string
+		}{{status.Problems, problem}, {status.Warnings, warning}} {
+			if slices.ContainsFunc(list.lines, func(line string) bool { return strings.Contains(line, "acme/db ("+list.want) }) != (list.want != "") {
+				t.Errorf("the problems are %q, and the warnings %q", status.Problems, status.Warnings)
+			}
+		}
 	}
+	wantStatus("", "tenant acme has 0 snapshots")
+	apitest.Must(c.Operator.Tenant("acme").SetQuota(ctx, client.Quota{Snapshots: new(10)}))
+	c.RunSchedules()
+	c.FailCapture(db, errors.New("the bucket is full"))
+	wantStatus("the bucket is full", "")
+	c.RunSchedules()
+	c.FailCapture(db, fmt.Errorf("read: %w", vm.SignError(vm.BrokenOff)))
+	wantStatus("", "read: its guest was started, stopped or rebooted")
 	if trail := fmt.Sprint(apitest.Must(client.All(acme.Audit(ctx, client.AuditQuery{})))); !strings.Contains(trail, "snapshot_every_seconds") || !strings.Contains(trail, "are failing") {
 		t.Errorf("the trail is %s", trail)
 	}

@@ -81,9 +81,13 @@ func (t *Tracker) countAttempts(begun []Action, want *vm.Assignment) {
 
 // Concluded is Finished for a Capture that has ended either way, or for a Sweep that has succeeded. Nothing on the host shows
 // that, so the tracker reports it for as long as the order stands.
-func (t *Tracker) Concluded(a Action, stored vm.Stored, failure string) {
+func (t *Tracker) Concluded(a Action, stored vm.Stored, failure error) {
 	delete(t.busy, a)
 	delete(t.failed, a)
 	stored.Settled = stored.Settled && t.attempts[a.Snapshot.ID] == 1
-	t.concluded[a] = vm.SnapshotStatus{SnapshotJob: a.Snapshot, Stored: stored, Failure: failure}
+	status := vm.SnapshotStatus{SnapshotJob: a.Snapshot, Stored: stored}
+	if failure != nil {
+		status.Failure, status.Signs = failure.Error(), vm.SignsOf(failure)
+	}
+	t.concluded[a] = status
 }

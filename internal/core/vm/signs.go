@@ -44,6 +44,8 @@ const (
 	LeftBehind
 	// Isolated is a guest that has run on through a restore, and whose host passes none of its traffic yet.
 	Isolated
+	// BrokenOff is a snapshot that its guest has ended, with no fault of its host or the repository.
+	BrokenOff
 )
 
 // Tenants read these, so they name no host.
@@ -60,6 +62,7 @@ var signWords = map[Signs]string{
 	NeverMade:       "the disk has never been booted, and holds nothing",
 	Missing:         "it is missing from its host's store",
 	Isolated:        "its guest runs, and has no network until its host has loaded its policy, which after a restore may wait until every host has rejoined or is declared off",
+	BrokenOff:       "its guest was started, stopped or rebooted before the snapshot was whole",
 	Occupied:        "a guest still runs on it",
 	SnapshotDamaged: "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum",
 	SnapshotUnread:  "the snapshot may be damaged: the repository answers, but keeps failing to give a part of it",

@@ -182,6 +182,7 @@ type SnapshotStatus struct {
 	Stored  Stored `cbor:"4,keyasint,omitzero"`
 	// Blamed is the writer of a Failure that is a KeptDamagedError.
 	Blamed id.Version `cbor:"5,keyasint,omitempty"`
+	Signs  Signs      `cbor:"1340,keyasint,omitempty"` // of a Failure
 }
 
 // KeptDamagedError says that a sweep cannot tell what the snapshot of that writer needs.

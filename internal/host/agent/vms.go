@@ -180,11 +180,11 @@ func (r *reconciler) finish(o outcome) {
 	switch {
 	case o.calledOff: // The next pass sees how far it came.
 	case o.Snapshot.ID != 0 && o.err == nil:
-		r.tracker.Concluded(o.Action, o.stored, "")
+		r.tracker.Concluded(o.Action, o.stored, nil)
 		return
 	case o.Task == reconcile.Capture:
 		r.log.Error("cannot take a snapshot", "snapshot", o.Snapshot.ID, "disk", o.For, "err", o.err)
-		r.tracker.Concluded(o.Action, vm.Stored{}, o.err.Error())
+		r.tracker.Concluded(o.Action, vm.Stored{}, o.err)
 		return
 	case o.Task == reconcile.Sweep:
 		r.log.Error("cannot delete a snapshot's data", "snapshot", o.Snapshot.ID, "err", o.err)

@@ -88,7 +88,7 @@ func ReadStill(ctx context.Context, d *store.Disk, read Reading) error {
 		err = read(ctx, disk)
 	}
 	if errors.Is(err, errInUse) {
-		return errors.New("its guest was started before the snapshot was whole")
+		return vm.SignError(vm.BrokenOff)
 	}
 	return err
 }

@@ -39,3 +39,13 @@ func (b *Backend) RunSchedules() {
 	b.faults.ClockOffset = max(0, time.Until(b.state.AllSchedules()[0].Turn.Reading())+time.Millisecond)
 	b.apply(&apply.Command{RunSchedules: &apply.RunSchedules{}})
 }
+
+// FailCapture has a VM's host say why the snapshot that it was taking has failed.
+func (b *Backend) FailCapture(v *client.VM, why error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	target, _ := id.ParseVM(string(v.ID))
+	taken := b.state.Capturing(target)
+	status := vm.SnapshotStatus{SnapshotJob: vm.SnapshotJob{ID: taken.ID, Task: vm.TakeSnapshot}, Failure: why.Error(), Signs: vm.SignsOf(why)}
+	b.apply(&apply.Command{SnapshotReports: []model.SnapshotReport{{Host: taken.Host, Status: status}}})
+}

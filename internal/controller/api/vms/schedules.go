@@ -11,11 +11,23 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
-// ScheduleProblems names the first few VMs whose scheduled snapshots are failing or late.
+// ScheduleProblems names the first few VMs whose scheduled snapshots fail for a cause that is the operator's: a host, or the repository.
 func ScheduleProblems(st *store.View, now model.Time) []string {
+	return nameSchedules(st, now, true, "VMs whose scheduled snapshots are failing: ")
+}
+
+// ScheduleWarnings names the others that are in trouble. A tenant can bring that about by itself, so it must not make the cluster unhealthy.
+func ScheduleWarnings(st *store.View, now model.Time) []string {
+	return nameSchedules(st, now, false, "VMs whose scheduled snapshots are late, or fail by their tenants' own doing: ")
+}
+
+func nameSchedules(st *store.View, now model.Time, ofOperator bool, opening string) []string {
 	var named []string
 	count := 0
 	for s := range st.TroubledSchedules(now) {
+		if ofOperator != (s.IsFailing() && !s.ByTenant) {
+			continue
+		}
 		if count++; count <= view.NamedInProblem {
 			t := st.TenantEntry(s.Tenant)
 			named = append(named, strings.TrimSuffix(fmt.Sprintf("%s/%s (%s)", t.Name, t.PackedVM(s.VM).Name(), s.Problem), " ()"))
@@ -24,7 +36,7 @@ func ScheduleProblems(st *store.View, now model.Time) []string {
 	if count == 0 {
 		return nil
 	}
-	return []string{"VMs whose scheduled snapshots are failing or late: " + model.ListNames(named, count)}
+	return []string{opening + model.ListNames(named, count)}
 }
 
 // ScheduleGauges counts a schedule that is both failing and late as failing.

@@ -38,7 +38,7 @@ function summary(status) {
   const controllerReleases = {};
   for (const { release = "unknown" } of status.controllers) controllerReleases[release] = (controllerReleases[release] ?? 0) + 1;
   // Slow rollouts have a panel of their own.
-  const problems = status.problems.filter((problem) => !status.rollouts.some(({ version }) => problem.startsWith(`version ${version} `)));
+  const problems = status.problems.filter((problem) => !status.rollouts.some(({ version }) => problem.startsWith(`version ${version} `))).concat(status.warnings ?? []);
   return [
     el("div", { class: "title" },
       el("h1", {}, "Fleet"),

@@ -1821,7 +1821,7 @@ func readPackedModelCloseConsole(r *pack.Reader, x *model.CloseConsole) {
 func appendPackedModelSnapshotReport(b []byte, x *model.SnapshotReport) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Host != 0, 0)
-	has1 |= pack.Bit(x.Status.Failure != "" || x.Status.Stored.Sum != [32]byte{} || x.Status.Stored.Bytes != 0 || x.Status.Stored.SentBytes != 0 || bool(x.Status.Stored.ParentDamaged) || bool(x.Status.Stored.ParentUnread) || bool(x.Status.Stored.Settled) || x.Status.Blamed != 0 || x.Status.SnapshotJob.ID != 0 || x.Status.SnapshotJob.Task != 0, 1)
+	has1 |= pack.Bit(x.Status.Failure != "" || x.Status.Stored.Sum != [32]byte{} || x.Status.Stored.Bytes != 0 || x.Status.Stored.SentBytes != 0 || bool(x.Status.Stored.ParentDamaged) || bool(x.Status.Stored.ParentUnread) || bool(x.Status.Stored.Settled) || x.Status.Blamed != 0 || x.Status.Signs != 0 || x.Status.SnapshotJob.ID != 0 || x.Status.SnapshotJob.Task != 0, 1)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Host))
@@ -3538,7 +3538,8 @@ func appendPackedVmSnapshotStatus(b []byte, x *vm.SnapshotStatus) []byte {
 	has1 |= pack.Bit(x.Failure != "", 0)
 	has1 |= pack.Bit(x.Stored.Sum != [32]byte{} || x.Stored.Bytes != 0 || x.Stored.SentBytes != 0 || bool(x.Stored.ParentDamaged) || bool(x.Stored.ParentUnread) || bool(x.Stored.Settled), 1)
 	has1 |= pack.Bit(x.Blamed != 0, 2)
-	has1 |= pack.Bit(x.SnapshotJob.ID != 0 || x.SnapshotJob.Task != 0, 3)
+	has1 |= pack.Bit(x.Signs != 0, 3)
+	has1 |= pack.Bit(x.SnapshotJob.ID != 0 || x.SnapshotJob.Task != 0, 4)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendText(b, x.Failure)
@@ -3550,13 +3551,16 @@ func appendPackedVmSnapshotStatus(b []byte, x *vm.SnapshotStatus) []byte {
 		b = pack.AppendNumber(b, uint64(x.Blamed))
 	}
 	if has1&(1<<3) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Signs))
+	}
+	if has1&(1<<4) != 0 {
 		b = appendPackedVmSnapshotJob(b, &x.SnapshotJob)
 	}
 	return b
 }
 
 func readPackedVmSnapshotStatus(r *pack.Reader, x *vm.SnapshotStatus) {
-	has1 := r.Mask(4)
+	has1 := r.Mask(5)
 	if has1&(1<<0) != 0 {
 		x.Failure = string(r.Text())
 	}
@@ -3567,6 +3571,9 @@ func readPackedVmSnapshotStatus(r *pack.Reader, x *vm.SnapshotStatus) {
 		x.Blamed = id.Version(r.Number())
 	}
 	if has1&(1<<3) != 0 {
+		x.Signs = vm.Signs(r.Number())
+	}
+	if has1&(1<<4) != 0 {
 		readPackedVmSnapshotJob(r, &x.SnapshotJob)
 	}
 }
@@ -5337,6 +5344,7 @@ var (
 		Failure string
 		Stored  vm.Stored
 		Blamed  id.Version
+		Signs   vm.Signs
 	}(vm.SnapshotStatus{})
 	_ = struct {
 		Epoch         id.Epoch
@@ -6013,4 +6021,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xbd74f699
+const PackedLayout = 0x9860ed94

@@ -54,7 +54,7 @@ func (r recoveries) asPlaced(v *model.VM) *model.VM {
 // recoverFromEarlier follows a VM's failure, and goes back a snapshot if its recovery has met damage. A disk that is Unnoted has never booted.
 func (w *write) recoverFromEarlier(target id.VM) {
 	v := w.FindVM(target)
-	if v.Recovering == 0 || v.NextDisk != 0 || !w.FindSnapshot(v.Recovering).Signs.Has(vm.SnapshotDamaged) || !w.Disk(v.Disk).Unnoted {
+	if d := w.Disk(v.Disk); v.Recovering == 0 || v.NextDisk != 0 || !d.ReadsSnapshot() || !d.Unnoted || !w.FindSnapshot(d.Snapshot).Signs.Has(vm.SnapshotDamaged) {
 		return
 	}
 	if earlier := w.NewestUsable(v.ID); earlier != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // RunSchedules gives some schedules their turn, if that has come by the command's time. So a new leader needs to know nothing of the last one's.
@@ -57,7 +58,7 @@ func (w *write) runSchedule(v *model.VM, unrecovered string) {
 		w.editSchedule(v.ID, func(s *model.Schedule) { s.Since, s.Failures = w.at, 0 })
 		wait(longestRetry, false, "it rests while the tenant is suspended, or the VM has no data")
 	case !w.HostEntry(v.Host).TakesSnapshotWork():
-		w.failSchedule(v.ID, "the VM's host is down or lacks its store"+unrecovered)
+		w.failSchedule(v.ID, "the VM's host is down or lacks its store"+unrecovered, false)
 		w.awaitRecovery(v.ID)
 	case w.Schedule(v.ID).Due > w.at: // The turn was for a recovery.
 		w.editSchedule(v.ID, func(s *model.Schedule) { s.Turn = s.Due })
@@ -69,7 +70,7 @@ func (w *write) runSchedule(v *model.VM, unrecovered string) {
 		wait(longestRetry, true, "it waits for other snapshots on the VM's host")
 	default:
 		if err := w.takeSnapshot(t, v, "", true); err != nil {
-			w.failSchedule(v.ID, err.Message)
+			w.failSchedule(v.ID, err.Message, err.Code == model.CodeQuota)
 			return
 		}
 		w.editSchedule(v.ID, func(s *model.Schedule) {
@@ -82,11 +83,11 @@ func (w *write) runSchedule(v *model.VM, unrecovered string) {
 }
 
 // failSchedule tells the trail only of the failure that makes the schedule a failing one.
-func (w *write) failSchedule(v id.VM, why string) {
+func (w *write) failSchedule(v id.VM, why string, byTenant bool) {
 	w.editSchedule(v, func(s *model.Schedule) {
 		s.Due, s.Turn = min(s.Due, w.at), w.at.Add(timing.Backoff(firstRetry, s.Failures, min(longestRetry, s.Every.Duration())))
 		wasFailing := s.IsFailing()
-		s.Failures, s.Problem, s.Queued = s.Failures+1, why, false
+		s.Failures, s.Problem, s.ByTenant, s.Queued = s.Failures+1, why, byTenant, false
 		if s.IsFailing() && !wasFailing {
 			w.toTell = append(w.toTell, tiding{s.Tenant, v, fmt.Sprintf("the scheduled snapshots of %s are failing: %s", v, why)})
 		}
@@ -153,7 +154,7 @@ func (w *write) followScheduled(taken *model.DiskSnapshot) {
 		return
 	}
 	if taken.State == model.SnapshotFailed {
-		w.failSchedule(taken.VM, taken.Problem)
+		w.failSchedule(taken.VM, taken.Problem, taken.Signs.Has(vm.BrokenOff))
 		return
 	}
 	w.editSchedule(taken.VM, func(s *model.Schedule) { s.Failures, s.Problem = 0, "" })

@@ -193,7 +193,8 @@ func (w *write) reportSnapshots(reports []model.SnapshotReport) {
 		}
 		switch now := *was; {
 		case was.State == model.SnapshotCreating && failure != "":
-			w.failSnapshot(was, failure)
+			now.Signs = r.Status.Signs & vm.BrokenOff
+			w.failSnapshot(&now, failure)
 		case was.State == model.SnapshotCreating:
 			w.completeSnapshot(was, r.Status.Stored)
 		case failure != "":

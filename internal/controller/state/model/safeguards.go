@@ -63,6 +63,8 @@ type Schedule struct {
 	// Failures counts the attempts since its last snapshot. Problem is why the last one failed, or what it waits for.
 	Failures int    `cbor:"10,keyasint,omitempty"`
 	Problem  string `cbor:"11,keyasint,omitempty"`
+	// ByTenant says that the last failure was the tenant's own doing: it was at a quota, or its guest broke the snapshot off.
+	ByTenant bool `cbor:"13,keyasint,omitempty"`
 }
 
 // NextSlot is the first of the VM's times after a moment. Each VM has its own place in the interval, so that hosts and the repository get an even load.

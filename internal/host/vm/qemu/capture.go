@@ -30,10 +30,7 @@ const (
 	instantFile                          = "instant.sock"
 )
 
-var (
-	errStoppedInCapture = errors.New("its guest was stopped or rebooted before the snapshot was whole")
-	errNoScratch        = errors.New("its host has no room to spare for what the guest overwrites while the snapshot is taken")
-)
+var errNoScratch = errors.New("its host has no room to spare for what the guest overwrites while the snapshot is taken")
 
 // SignBy implements driver.Disks.
 func (d *Driver) SignBy(sign signing.Signer) { d.transfers.Repository.Sign = sign }
@@ -105,7 +102,7 @@ func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer
 		return err
 	})
 	if err != nil && lives.Err() != nil {
-		return errStoppedInCapture
+		return vm.SignError(vm.BrokenOff)
 	}
 	return err
 }

@@ -239,7 +239,7 @@ func (h *host) beginTask(j *job) {
 		j.task = h.begin(func(ctx context.Context, r *repository.Repository) error {
 			return r.Sweep(ctx, *order, work.Kept[order.Series.First])
 		})
-		j.finish = either(retry, func() { h.tracker.Concluded(a, vm.Stored{}, "") })
+		j.finish = either(retry, func() { h.tracker.Concluded(a, vm.Stored{}, nil) })
 	default:
 		var read content
 		want, disk := j.want, j.want.Disk(a.Disk)
@@ -278,9 +278,9 @@ func (h *host) beginCapture(j *job, order vm.SnapshotOrder) {
 		return err
 	})
 	j.task.writes = order.Series.First
-	j.finish = either(func(err error) { h.tracker.Concluded(a, vm.Stored{}, err.Error()) }, func() {
+	j.finish = either(func(err error) { h.tracker.Concluded(a, vm.Stored{}, err) }, func() {
 		w.truth.instants[stored.Sum] = held
-		h.tracker.Concluded(a, stored, "")
+		h.tracker.Concluded(a, stored, nil)
 	})
 }
 
