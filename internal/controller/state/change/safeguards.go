@@ -86,6 +86,9 @@ func (ed *Editor) checkMaySchedule(v *model.VM) *model.Error {
 
 // checkSnapshotsInScope is for an edit after which the log may prune or restore any of the VM's snapshots.
 func (ed *Editor) checkSnapshotsInScope(v *model.VM) *model.Error {
+	if len(ed.scope.Groups) == 0 {
+		return nil
+	}
 	for _, s := range ed.base.SnapshotsOfVM(v.ID) {
 		if _, err := ed.base.SnapshotFor(ed.scope, v.Tenant, model.SnapshotRef{ID: s.ID}); err != nil {
 			return err

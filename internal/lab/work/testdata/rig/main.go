@@ -179,6 +179,7 @@ func (r *rig) tryEachKind(n int) {
 		return change.Edit{UpdateVM: &change.UpdateVM{VM: vm(i), Groups: &[]model.GroupRef{group(i + n + 1)}}}
 	})
 	each("stop-vm", "", func(i int) change.Edit { return change.Edit{StopVM: new(vm(i))} })
+	each("recover-vm", model.CodeInvalid, func(i int) change.Edit { return change.Edit{RecoverVM: new(vm(i))} })
 	each("reset-disk", model.CodeInvalid, func(i int) change.Edit { return change.Edit{ResetDisk: new(vm(i))} })
 	each("import-disk", model.CodeNotFound, func(i int) change.Edit {
 		return change.Edit{ImportDisk: &change.ImportDisk{VM: vm(i), Snapshot: model.SnapshotRef{Name: "none"}}}
