@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build bridge test test-bridge test-race test-alone test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
+.PHONY: build bridge check test test-bridge test-race test-alone test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -22,12 +22,21 @@ SIMULATIONS := ./internal/lab/sim ./internal/controller/clock ./internal/control
 # The bench's driver times every change, and under the race detector it would time mostly itself.
 BENCH := ./internal/lab/bench
 
+# The quick pass before a commit. Of the slowest packages it runs one test, or none.
+SLOW := ./internal/lab/sim ./internal/host/filter/kernel ./cmd/palisade ./internal/cli/daemon/kerneltest ./internal/controller/console $(BENCH)
+check: lint
+	go test -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SLOW))")
+	go test -run '^(TestFixedSeeds|TestConformance|TestDemo)$$' $(SLOW)
+
 test: test-race test-alone test-bridge
 
 # Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
 # The state uses several goroutines only to load and to hash itself, which this one of its tests covers.
+RACE_FLAGS ?= -p $$(($$(nproc) / 4 + 1))
+# These take longest, and so start first.
+LONGEST := ./internal/host/filter/kernel ./internal/controller/api ./internal/cli/daemon/kerneltest ./internal/controller/replica ./cmd/palisade ./internal/host/repository
 test-race:
-	go test -race -timeout 20m -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
+	go test -race -timeout 20m $(RACE_FLAGS) $(LONGEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
 	go test -race -run '^TestASaveAndLoadAfterAnyCommandChangesNothing$$' ./internal/controller/state
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 

@@ -50,3 +50,14 @@ After curl's two wordings of a timeout (194064c), we read most tests that keep r
 - curl words a timeout in two ways, and a test looked for one. It now looks for the code, 28.
 - The client's tests once died in the race detector. Go 1.26 runs an expired timer of a `synctest` bubble on whichever thread reads it, all under one context of the detector, and the client makes pauses of zero.
   We read that from the runtime's source and take it for golang/go#78156; it was not reproduced. Those tests now run on one processor.
+
+## Cores and files of each package's own
+
+One run of 2,274 s failed four tests that had passed here. A follower's cut was followed by an election, an agent took over 10 s to stop, and a log of one voter needed over 30 s for 15 MB.
+We infer that the disk stalled: `go test` links a hundred programs of about 100 MB beside the tests, and the disk was 89% full. The fourth was a known issue that had not shown, and it may now show only sometimes.
+
+So `.ci/seat` gives each package's tests four cores, namespaces, and a folder in memory. The linker's output is in memory too. The packages that test disks keep the real one, as do the upgrades, the guests and the bench.
+The test of the large command runs on a virtual clock, and still fails with its fix undone. No limit changed.
+
+Under the race detector the kernel filter's tests take 1,940 s of CPU, `cmd/palisade` 830, the API 680, and no other package over 360. So the first have eight cores, and the longest start first.
+We did not run the mutants beside the clusters, which would save about five minutes. They write gigabytes, and a dependable verdict is worth more.
