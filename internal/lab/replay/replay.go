@@ -3,6 +3,7 @@ package replay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -27,7 +28,7 @@ type Options struct {
 	Dir string
 	// The log up to From only warms the replica up. From there it is measured, up to To.
 	From, To time.Duration
-	// Profile, unless empty, is a folder for profiles of all that is timed, and of the heap afterwards.
+	// Profile, unless empty, is a folder for profiles of all that is timed, and of the heap before and afterwards.
 	Profile string
 	// Progress is told what takes long.
 	Progress io.Writer
@@ -118,7 +119,7 @@ func (f *Figures) apply(r *replica.Replica, log tape, o Options) error {
 		}
 		if !measuring && run.at > o.From {
 			runtime.GC()
-			if err := profile(o.Profile, "cpu", pprof.StartCPUProfile); err != nil {
+			if err := cmp.Or(profile(o.Profile, "warm", pprof.WriteHeapProfile), profile(o.Profile, "cpu", pprof.StartCPUProfile)); err != nil {
 				return err
 			}
 			measuring = true

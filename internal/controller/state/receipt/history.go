@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidwall/btree"
-
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -34,7 +33,7 @@ type history struct {
 	Spare int
 	// fair makes room at the cost of the tenant that has most.
 	fair  bool
-	Turns *btree.BTreeG[turn] // of the queues that have spare entries
+	Turns cow.Set[turn] // of the queues that have spare entries
 }
 
 type queue struct {
@@ -60,6 +59,11 @@ type turn struct {
 	Rank   uint64
 	Tenant id.Tenant
 }
+
+func (a turn) Before(b turn) bool { return a.Rank < b.Rank || a.Rank == b.Rank && a.Tenant < b.Tenant }
+
+// inPlace owns every history's turns, since no reader sees those.
+var inPlace = cow.Next()
 
 // offset is where in bytes an entry starts, or the last one ends.
 func (es entries) offset(i int) int {
@@ -116,11 +120,7 @@ func appendTight[T any](to []T, items ...T) []T {
 }
 
 func newHistory(r Retention, dropped func(PackedEntry)) *history {
-	before := func(a, b turn) bool { return a.Rank < b.Rank || (a.Rank == b.Rank && a.Tenant < b.Tenant) }
-	return &history{
-		Retention: r, Queues: map[id.Tenant]*queue{}, Dropped: dropped,
-		Turns: btree.NewBTreeGOptions(before, btree.Options{NoLocks: true}),
-	}
+	return &history{Retention: r, Queues: map[id.Tenant]*queue{}, Dropped: dropped}
 }
 
 func (h *history) turnOf(t id.Tenant, q *queue) turn {
@@ -134,11 +134,10 @@ func (h *history) beFair() {
 	if h.fair {
 		return
 	}
-	h.fair = true
-	h.Turns.Clear()
+	h.fair, h.Turns = true, cow.Set[turn]{}
 	for t, q := range h.Queues {
 		if q.spare > 0 {
-			h.Turns.Set(h.turnOf(t, q))
+			h.Turns.Add(inPlace, h.turnOf(t, q))
 		}
 	}
 }
@@ -146,13 +145,13 @@ func (h *history) beFair() {
 // alter runs an edit of a queue, which returns the change in its spare weight.
 func (h *history) alter(t id.Tenant, q *queue, edit func() int) {
 	if q.spare > 0 {
-		h.Turns.Delete(h.turnOf(t, q))
+		h.Turns.Delete(inPlace, h.turnOf(t, q))
 	}
 	by := edit()
 	q.spare += by
 	h.Spare += by
 	if q.spare > 0 {
-		h.Turns.Set(h.turnOf(t, q))
+		h.Turns.Add(inPlace, h.turnOf(t, q))
 	}
 }
 
