@@ -110,7 +110,7 @@ func (c *controller) Submit(ctx context.Context, command *apply.Command) (model.
 		switch err := c.log.Propose(data); {
 		case err == nil:
 			again.Reset(timing.Repropose + timing.Carry(len(data))) // a copy would hold up every tenant for as long again
-		case errors.Is(err, consensus.ErrNoLeader), errors.Is(err, consensus.ErrBusy):
+		case errors.Is(err, consensus.ErrNoLeader):
 			again.Reset(timing.Repropose)
 		default:
 			return model.Result{}, err

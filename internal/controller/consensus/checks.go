@@ -13,7 +13,7 @@ type (
 	// Checker is the part of a machine that holds its results back until most voters have repeated them.
 	Checker interface {
 		core.Checker
-		// Expect comes before each Apply, with the last check that was logged among its commands. Without a quorum
+		// Expect comes before each Apply, with the last check that was logged among the commands that wait. Without a quorum
 		// the machine is released no further, so it should be able to show that very point.
 		Expect(at uint64)
 	}

@@ -30,8 +30,9 @@ const restPerSave = 8
 // Each capture holds up its hosts, and a large fleet has many such replicas.
 const nonVoterLateness = 4
 
-// applyAtOnce bounds how many commands of a backlog are joined into one Apply.
-const applyAtOnce = 512
+// No result counts until the Apply that it is in has ended, here and on most voters. So commands are applied in short strides.
+// Much of what an Apply costs does not grow with its commands, so a backlog is taken in a few longer ones.
+const stridesPerBacklog, longestStride = 4, 512
 
 // applier is the one goroutine that calls the machine.
 type applier struct {
@@ -48,9 +49,11 @@ func (n *Node) runMachine() {
 	a := &applier{Node: n}
 	a.startCount()
 	for tasks := range n.tasks.batches(n.ctx) {
+		stride, checked := plan(tasks)
 		for len(tasks) > 0 && n.Err() == nil && n.Halted() == nil {
 			var task core.Task
-			task, tasks = joinFirst(tasks)
+			task, tasks = joinFirst(tasks, stride)
+			task.Checked = checked
 			if err := a.run(task); err != nil {
 				n.fail(err)
 			} else if index := cmp.Or(task.Last, task.Restore).Index; index > 0 {
@@ -60,16 +63,23 @@ func (n *Node) runMachine() {
 	}
 }
 
-// joinFirst returns the first task, with the commands of those that follow it directly.
-// Much of what an Apply costs does not grow with its commands, so a backlog clears faster.
-func joinFirst(tasks []core.Task) (first core.Task, rest []core.Task) {
+// plan returns how many commands of a backlog to apply at once, and the last check that is logged in it.
+func plan(backlog []core.Task) (stride int, checked uint64) {
+	commands := 0
+	for i := range backlog {
+		commands, checked = commands+len(backlog[i].Commands), max(checked, backlog[i].Checked)
+	}
+	return min(max(commands/stridesPerBacklog, core.EntryCommands), longestStride), checked
+}
+
+// joinFirst returns the first task, with as many of those that follow it directly as fit in a stride of commands.
+func joinFirst(tasks []core.Task, stride int) (first core.Task, rest []core.Task) {
 	first, rest = tasks[0], tasks[1:]
 	for ; len(rest) > 0 && first.Last.Index > 0 && rest[0].Last.Index > 0; rest = rest[1:] {
-		if len(first.Commands)+len(rest[0].Commands) > applyAtOnce {
+		if len(first.Commands)+len(rest[0].Commands) > stride {
 			break
 		}
 		first.Last, first.Commands = rest[0].Last, append(first.Commands, rest[0].Commands...)
-		first.Checked = max(first.Checked, rest[0].Checked)
 	}
 	return first, rest
 }

@@ -12,7 +12,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +37,6 @@ type (
 var (
 	ErrNoLeader  = core.ErrNoLeader
 	ErrNotLeader = core.ErrNotLeader
-	ErrBusy      = core.ErrBusy
 	ErrTooLarge  = core.ErrTooLarge
 	ErrRemoved   = core.ErrRemoved
 	ErrClosed    = errors.New("this replica is shut down")
@@ -115,16 +113,17 @@ type Node struct {
 	shown   atomic.Pointer[shown]
 	showing sync.Mutex
 
-	writes  queue[core.Write]
-	tasks   queue[core.Task]
-	settled queue[core.Settled]
-	leaders queue[leadership]
-	leader  atomic.Uint64
+	requests queue[request]
+	writes   queue[core.Write]
+	tasks    queue[core.Task]
+	settled  queue[core.Settled]
+	leaders  queue[leadership]
+	leader   atomic.Uint64
 	// taskBegan is nil while the applier is idle.
 	taskBegan atomic.Pointer[time.Time]
 	// appliedIndex is where the machine stands.
 	appliedIndex atomic.Uint64
-	// gathering is nil, or readers whose batch has yet to be sent. Others join them without mu, for which a flood of reads would make commits wait.
+	// gathering is nil, or readers whose batch has yet to be sent.
 	gathering atomic.Pointer[readers]
 
 	mu      sync.Mutex // never held across I/O, but for the rare write of MembersFile
@@ -141,12 +140,6 @@ type Node struct {
 type leadership struct {
 	leader NodeID
 	term   uint64
-}
-
-// readers are the calls of Read that share a ticket.
-type readers struct {
-	ticket core.Ticket
-	done   chan struct{}
 }
 
 // Open restores the machine from the newest snapshot and starts the replica, which applies the rest of the log
@@ -175,7 +168,7 @@ func Open(cfg Config) (*Node, error) {
 	n.transport = newTransport(n)
 	n.transport.setMembers(n.core.Members().Members)
 	n.post(func(time.Time) {})
-	for _, work := range []func(){n.tick, n.writeLog, n.runMachine, n.showResults, n.announceLeaders, n.transport.accept, n.transport.loopBack} {
+	for _, work := range []func(){n.tick, n.passRequests, n.writeLog, n.runMachine, n.showResults, n.announceLeaders, n.transport.accept, n.transport.loopBack} {
 		n.workers.Go(work)
 	}
 	return n, nil
@@ -250,7 +243,7 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	f(now)
 	effects = n.core.Effects(now)
 	traceEffects(&effects)
-	if r := n.gathering.Load(); r != nil && !n.core.Gathering(r.ticket) {
+	if r := n.gathering.Load(); r != nil && r.ticket != 0 && !n.core.Gathering(r.ticket) {
 		n.gathering.Store(nil) // before any of the effects, so that every reader of the batch began before it left
 	}
 	if members := n.core.Members(); members.Version != n.members {
@@ -336,107 +329,6 @@ func (n *Node) announceLeaders() {
 			}
 		}
 	}
-}
-
-// Propose passes a command, which must not change afterwards, to the leader. It does not wait, and the command
-// may be lost even if it returns nil.
-func (n *Node) Propose(command []byte) error { return n.propose(n.core.Propose, command) }
-
-// ProposeAsLeader is Propose for a command that must be logged in a term that this replica leads, or not at all.
-func (n *Node) ProposeAsLeader(term uint64, command []byte) error {
-	return n.propose(func(command []byte) error { return n.core.ProposeAsLeader(term, command) }, command)
-}
-
-func (n *Node) propose(propose func([]byte) error, command []byte) error {
-	var refused error
-	traceEntry("proposed", 0, 1)
-	stopped := n.do(func(time.Time) { refused = propose(command) })
-	return cmp.Or(stopped, refused)
-}
-
-// Read returns once the machine shows everything that was committed before the call.
-func (n *Node) Read(ctx context.Context) error {
-	var done chan struct{}
-	if r := n.gathering.Load(); r != nil {
-		done = r.done
-	} else {
-		n.post(func(time.Time) { done = n.awaitTicket(n.core.Read()) })
-	}
-	return n.await(ctx, done, nil)
-}
-
-// LeaderRead is Read with a proof of leadership. It returns the term in which this replica led, from before the
-// call until a quorum confirmed the read, or else ErrNotLeader as soon as it does not lead.
-// It first gives that term to proved, unless nil, without waiting for the machine.
-func (n *Node) LeaderRead(ctx context.Context, proved func(term uint64)) (term uint64, err error) {
-	var done, deposed chan struct{}
-	confirmed := make(chan struct{})
-	n.post(func(time.Time) {
-		var ticket core.Ticket
-		if ticket, term, err = n.core.LeaderRead(); err == nil {
-			done, deposed, n.provers = n.awaitTicket(ticket), n.deposed, append(n.provers, readers{ticket, confirmed})
-		}
-	})
-	if err == nil {
-		err = n.awaitAsLeader(ctx, term, confirmed, deposed)
-	}
-	if err != nil {
-		return term, err
-	}
-	if proved != nil {
-		proved(term)
-	}
-	return term, n.awaitAsLeader(ctx, term, done, deposed)
-}
-
-func (n *Node) awaitAsLeader(ctx context.Context, term uint64, done, deposed <-chan struct{}) error {
-	err := n.await(ctx, done, deposed)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err == nil && !n.core.Leads(term) {
-		return ErrNotLeader
-	}
-	return err
-}
-
-func (n *Node) awaitTicket(ticket core.Ticket) chan struct{} {
-	if len(n.readers) == 0 || n.readers[len(n.readers)-1].ticket != ticket {
-		r := readers{ticket, make(chan struct{})}
-		n.readers = append(n.readers, r)
-		n.gathering.Store(&r)
-	}
-	return n.readers[len(n.readers)-1].done
-}
-
-func (n *Node) await(ctx context.Context, done, deposed <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	case <-deposed:
-		return ErrNotLeader
-	case <-n.sound.Done():
-		return n.Halted()
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.ctx.Done():
-		return n.Err()
-	}
-}
-
-func (n *Node) completeReads(ticket core.Ticket) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.readers = wakeUpTo(n.readers, ticket)
-}
-
-// wakeUpTo wakes the readers up to a ticket, and returns the rest.
-func wakeUpTo(waiting []readers, ticket core.Ticket) []readers {
-	return slices.DeleteFunc(waiting, func(r readers) bool {
-		if r.ticket <= ticket {
-			close(r.done)
-		}
-		return r.ticket <= ticket
-	})
 }
 
 // Send passes a payload, which must not change afterwards, to a member's OnMessage, this one's included. It does

@@ -271,6 +271,9 @@ func (c *Core) hand(m *pb.Message) {
 			c.sure, c.sureTerm = true, c.term
 			c.cfg.Log.Info("caught up with the cluster", "index", e.GetIndex())
 		}
+		if len(task.Commands) > 0 && len(task.Commands)+len(r.Commands) > EntryCommands {
+			c.out.Tasks, task = append(c.out.Tasks, task), Task{}
+		}
 		task.Commands = append(task.Commands, r.Commands...)
 		if r.Check != (Check{}) {
 			c.checks.expected, task.Checked = append(c.checks.expected, r.Check), r.Check.At

@@ -10,9 +10,11 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
+// EntryCommands is the most that an entry or a Task holds. Replicas compare and show results at the ends of those.
+const EntryCommands = 32
+
 const (
 	maxBatchBytes   = 1 << 20
-	maxBatchCount   = 4096
 	maxWaitingBytes = 64 << 20
 )
 
@@ -181,7 +183,7 @@ func (c *Core) logWaiting(now time.Time) {
 	lead.lastEntry, lead.urgent = now, false
 	for len(lead.waiting) > 0 {
 		n, size := 0, 0
-		for n < min(len(lead.waiting), maxBatchCount) && size < maxBatchBytes {
+		for n < min(len(lead.waiting), EntryCommands) && size < maxBatchBytes {
 			if c.cfg.Stamp != nil {
 				lead.waitingBytes -= len(lead.waiting[n])
 				lead.waiting[n] = c.cfg.Stamp(lead.waiting[n])
