@@ -88,7 +88,7 @@ func haltsAlone(t *testing.T, alteredBefore int) bool {
 		if n == alteredBefore {
 			token.Created++
 		}
-		if c.takeSample(c.replica.State()); c.log.Halted() != nil {
+		if c.takeSample(c.replica.State(), func() {}); c.log.Halted() != nil {
 			return true
 		}
 	}
@@ -105,7 +105,7 @@ func TestALoneControllerSavesNoAlteredRecord(t *testing.T) {
 	c := checkedAlone(t)
 	c.history.Store = apitest.Must(history.Open(t.TempDir(), history.Retention{}, nil))
 	defer c.history.Close()
-	c.takeSample(c.replica.State())
+	c.takeSample(c.replica.State(), func() {})
 	save := func() error { return machine{c}.Snapshot()(io.Discard) }
 	apitest.Must(0, save())
 	c.replica.State().TokenWithHash(model.HashToken("secret")).Created++

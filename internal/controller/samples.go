@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // A record that changes in memory may never change a result, so controllers also compare the records themselves.
@@ -186,7 +187,7 @@ func (c *controller) compareStates(ctx context.Context) {
 	idle := time.NewTimer(idleSampleAfter)
 	defer idle.Stop()
 	take := func(s *store.View) {
-		c.takeSample(s)
+		c.takeSample(s, pause.Stints(ctx))
 		idle.Reset(idleSampleAfter)
 	}
 	for c.log.Halted() == nil {
@@ -205,12 +206,12 @@ func (c *controller) compareStates(ctx context.Context) {
 	}
 }
 
-func (c *controller) takeSample(s *store.View) {
+func (c *controller) takeSample(s *store.View, rest func()) {
 	if s.Results() == 0 {
 		return
 	}
-	own := sample{s.Ledger().Version(), s.Fingerprint()}
-	if c.checkMemory() != nil {
+	own := sample{s.Ledger().Version(), s.PacedFingerprint(rest)}
+	if c.checkMemory(rest) != nil {
 		return
 	}
 	var kept *sampledState
@@ -224,9 +225,9 @@ func (c *controller) takeSample(s *store.View) {
 
 // checkMemory halts this controller if the state that it last sampled has changed. That shares with a later one every record
 // which no command has replaced. It comes after the later one is read, so that no change falls between the two.
-func (c *controller) checkMemory() error {
+func (c *controller) checkMemory(rest func()) error {
 	last := c.lastSampled.Load()
-	if last == nil || last.state.Fingerprint() == last.records {
+	if last == nil || last.state.PacedFingerprint(rest) == last.records {
 		return nil
 	}
 	c.haltForRecords(last.state.Ledger().Version(), "have changed in its memory")
@@ -239,7 +240,7 @@ func (c *controller) unlessAltered(save func(io.Writer) error) func(io.Writer) e
 		if err := save(w); err != nil {
 			return err
 		}
-		return c.checkMemory()
+		return c.checkMemory(func() { _, _ = w.Write(nil) }) // The writer sets the pace.
 	}
 }
 

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -155,7 +154,7 @@ func (a *applier) save(at core.Position, encode func(io.Writer) error) {
 		return
 	}
 	began := time.Now()
-	gently := func(w io.Writer) error { return encode(&throttledWriter{ctx: a.ctx, out: w, since: time.Now()}) }
+	gently := func(w io.Writer) error { return encode(restingWriter{w, pause.Stints(a.ctx)}) }
 	if err := a.snapshots.save(at, gently); err != nil {
 		if a.Halted() == nil { // A halted replica stays up, so that it can be named.
 			a.diskFailed(err)
@@ -166,24 +165,13 @@ func (a *applier) save(at core.Position, encode func(io.Writer) error) {
 	a.post(func(time.Time) { a.core.Snapshotted(at) })
 }
 
-// A snapshot is saved in stints, with a rest after each, so that it takes about a third of a core and
-// no goroutine waits long behind it. The rest is fixed: a starved replica must still finish.
-const (
-	stint     = time.Millisecond
-	stintRest = 2 * time.Millisecond
-)
-
-// throttledWriter makes whoever writes to it rest.
-type throttledWriter struct {
-	ctx   context.Context
-	out   io.Writer
-	since time.Time
+// restingWriter makes whoever writes to it rest.
+type restingWriter struct {
+	out  io.Writer
+	rest func()
 }
 
-func (w *throttledWriter) Write(p []byte) (int, error) {
-	if time.Since(w.since) >= stint {
-		_ = pause.For(w.ctx, stintRest) // a replica that is stopping finishes at full speed
-		w.since = time.Now()
-	}
+func (w restingWriter) Write(p []byte) (int, error) {
+	w.rest()
 	return w.out.Write(p)
 }

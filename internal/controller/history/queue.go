@@ -17,6 +17,8 @@ import (
 
 const (
 	flushEvery = time.Second
+	// flushBytes bring a flush forward. They take a few milliseconds to write, and the records are still in the processor's cache.
+	flushBytes = 1 << 20
 	// maxQueued is about how many bytes wait for a disk that hangs or fails. Past that they are given up, and leave a gap.
 	maxQueued = 256 << 20
 	// stallTime is how long records may wait before that is reported.
@@ -98,7 +100,7 @@ func (s *Store) Add(through id.Version, lists ...[]model.Record) {
 	}
 	q.bytes += weigh(through-q.applied, last.records[before:])
 	last.through, q.applied = through, through
-	if q.bytes > maxQueued/16 {
+	if q.bytes > flushBytes {
 		s.flushSoon()
 	}
 }

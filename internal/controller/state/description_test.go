@@ -18,7 +18,11 @@ func TestDescriptionsNeverReachTheLedger(t *testing.T) {
 		f.change(change.Edit{CreateGroup: &change.CreateGroup{Name: "web", Rules: []model.RuleSpec{{Rule: rule, Description: first}}}},
 			change.Edit{CreateVM: &change.CreateVM{Name: "a", Groups: []model.GroupRef{web}}})
 		f.change(change.Edit{AddRule: &change.AddRule{Group: web, Rule: model.RuleSpec{Rule: rule, Description: second}}})
-		return f.txn.Ledger().Snapshot()(), f
+		var ledger []byte
+		for piece := range f.txn.Ledger().Snapshot() {
+			ledger = append(ledger, piece...)
+		}
+		return ledger, f
 	}
 	plain, _ := ledgerAfter(nil, nil)
 	described, f := ledgerAfter(new("first words"), new("second words"))

@@ -74,6 +74,6 @@ func TestOnlyTheVMsThatDifferAreTouched(t *testing.T) {
 	earlier := f.Freeze()
 	want := []id.VM{f.vm("v-3").ID, f.vm("v-50").ID}
 	want = append(want, f.change(deleteVM("v-3"), addMember("g", "v-50"), addRule("g", allowAll), createVM("new")).VMs...)
-	touched := each(f.Freeze().TouchedSince(earlier, func(id.Host) bool { return false }), func(a model.Asset) id.VM { return a.VM })
+	touched := each(f.Freeze().TouchedSince(earlier, func(id.Host) bool { return false }, func() {}), func(a model.Asset) id.VM { return a.VM })
 	alike(t, "touched", touched, slices.Sorted(slices.Values(want)))
 }

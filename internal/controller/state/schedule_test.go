@@ -143,7 +143,7 @@ func TestAScheduleOutlastsItsHostsAbsenceAndEndsWithItsVM(t *testing.T) {
 	equal(t, "what it was billed as before", before.Holding(db).Holds[model.HeldSnapshotMiB], 10)
 	before = f.Freeze()
 	f.must(f.deletion(f.SnapshotsOfVM(db.VM)[0].Name))
-	equal(t, "what the deletion touches", fmt.Sprint(f.TouchedSince(before, func(id.Host) bool { return false }), f.Holding(db).Holds), fmt.Sprint([]model.Asset{db}, model.Holds{}))
+	equal(t, "what the deletion touches", fmt.Sprint(f.TouchedSince(before, func(id.Host) bool { return false }, func() {}), f.Holding(db).Holds), fmt.Sprint([]model.Asset{db}, model.Holds{}))
 }
 
 func TestABadScheduleIsRefusedWithItsCause(t *testing.T) {

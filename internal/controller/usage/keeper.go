@@ -52,6 +52,8 @@ type Keeper struct {
 
 	recording, copying setback
 	catchingUp         atomic.Bool
+	// finishing says that the controller is stopping, and has no time to rest.
+	finishing atomic.Bool
 }
 
 // NewKeeper returns one that does nothing until Run.
@@ -93,8 +95,9 @@ func (k *Keeper) watchLoop(ctx context.Context) {
 		}
 		last, length := m.watched.To, sheetLength(st)
 		now := SecondOf(k.Time())
-		m.catchUp(k.seconds.take(st), now)
-		m.see(scene{st, st.AbsentHosts(k.Sighting)}, now)
+		seen, rest := scene{st, st.AbsentHosts(k.Sighting)}, pause.Stints(ctx)
+		m.catchUp(k.seconds.take(st), now, rest)
+		m.see(seen, now, rest)
 		k.latest.Store(new(m))
 		if m.watched.length() == 0 {
 			calls.Go(func() { _, _ = k.askAll(ctx, pollPatience, "do=record") }) // The next sheet makes up for it.

@@ -65,8 +65,8 @@ type ended struct {
 	names [3]uint32
 }
 
-// see takes a scene that is current at a time.
-func (m *meter) see(s scene, now Second) {
+// see takes a scene that is current at a time. It calls rest between its steps.
+func (m *meter) see(s scene, now Second, rest func()) {
 	if m.scene.View == nil || now < m.watched.To-longestBlink || now > m.watched.To+longestBlink {
 		*m = meter{watched: Period{now, now}, scene: s}
 	}
@@ -76,11 +76,11 @@ func (m *meter) see(s scene, now Second) {
 	m.watched = Period{max(m.watched.From, now-memory), now}
 	m.looks = slices.DeleteFunc(slices.Clone(m.looks), func(l look) bool { return l.at <= m.watched.From })
 	if s.View != m.scene.View || !maps.Equal(s.absent, m.scene.absent) {
-		m.looks, m.scene = append(m.looks, compare(m.scene, s, now)), s
+		m.looks, m.scene = append(m.looks, compare(m.scene, s, now, rest)), s
 	}
 }
 
-func compare(before, after scene, at Second) look {
+func compare(before, after scene, at Second, rest func()) look {
 	l := look{at: at}
 	for _, h := range after.HostIDs() {
 		if !before.Occupied(h) && after.Occupied(h) {
@@ -90,7 +90,8 @@ func compare(before, after scene, at Second) look {
 			l.rejoined = append(l.rejoined, h)
 		}
 	}
-	for _, a := range after.TouchedSince(before.View, func(h id.Host) bool { return before.absent[h] != after.absent[h] }) {
+	for _, a := range after.TouchedSince(before.View, func(h id.Host) bool { return before.absent[h] != after.absent[h] }, rest) {
+		rest()
 		was, wasKnown := before.holding(a)
 		if now, known := after.holding(a); was.Holds != now.Holds || was.Host != now.Host || wasKnown != known {
 			start := uint32(len(l.names))
@@ -99,6 +100,7 @@ func compare(before, after scene, at Second) look {
 			l.ended = append(l.ended, ended{a, was.Holds, wasKnown, was.Host != 0 && was.Host != now.Host, was.Host, names})
 		}
 	}
+	l.ended = slices.Clone(l.ended) // It is kept for minutes, so it gets no room to grow.
 	return l
 }
 

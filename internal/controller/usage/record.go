@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 var (
@@ -26,6 +27,7 @@ const finishTime = 2 * time.Second
 func (k *Keeper) Finish(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, finishTime)
 	defer cancel()
+	k.finishing.Store(true)
 	k.recordLatest(ctx)
 }
 
@@ -158,7 +160,12 @@ func (k *Keeper) writeAfter(ctx context.Context, last sheet, h *handover, m *met
 		}
 	}
 	return next, k.write(next, gaps, *h, func(add func(*row)) error {
-		woven, flush := weave(others, add)
+		rest := pause.Stints(ctx)
+		woven, flush := weave(others, func(r *row) {
+			if add(r); !k.finishing.Load() {
+				rest()
+			}
+		})
 		m.rows(own, unheard, woven)
 		flush()
 		return nil

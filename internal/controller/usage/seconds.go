@@ -45,7 +45,7 @@ func (s *seconds) take(found *store.View) (taken []*store.View) {
 }
 
 // catchUp makes up for the looks that were missed before a time. It takes the hosts to have stayed as they were last seen.
-func (m *meter) catchUp(states []*store.View, now Second) {
+func (m *meter) catchUp(states []*store.View, now Second, rest func()) {
 	if m.scene.View == nil || now > m.watched.To+longestBlink {
 		return
 	}
@@ -53,7 +53,7 @@ func (m *meter) catchUp(states []*store.View, now Second) {
 		at := max(lookAfter(s), m.watched.To+1)
 		overtaken := i+1 < len(states) && lookAfter(states[i+1]) <= at
 		if at < now && !overtaken && s.Ledger().Version() > m.scene.Ledger().Version() {
-			m.see(scene{s, m.scene.absent}, at)
+			m.see(scene{s, m.scene.absent}, at, rest)
 		}
 	}
 }

@@ -52,14 +52,14 @@ func BenchmarkAMinuteOfARegion(b *testing.B) {
 	var m meter
 	var sheets []sheet
 	s, at := Open(b.TempDir(), quiet), hour
-	m.see(scene{View: w.frozen}, at)
+	m.see(scene{View: w.frozen}, at, func() {})
 	for b.Loop() {
 		for range minute {
 			w.tenant = all[r.IntN(tenants)]
 			edit(func(name string) change.Edit { return change.Edit{DeleteVM: &model.VMRef{Name: name}} })
 			edit(create)
 			at++
-			measure("looks", func() { m.see(scene{View: w.frozen}, at) })
+			measure("looks", func() { m.see(scene{View: w.frozen}, at, func() {}) })
 		}
 		var counts []row
 		for a := range w.frozen.Assets() {

@@ -278,11 +278,11 @@ func TestASnapshotIsNotChangedByLaterCommands(t *testing.T) {
 	w := newWorld(t, 3)
 	w.place(1, 1, 2)
 	w.rule(1, policy.AddRule)
-	want, later := w.Snapshot()(), w.Snapshot()
+	want, later := joined(w.Snapshot()), w.Snapshot()
 	w.rule(1, policy.RemoveRule)
 	w.join(2, 77)
 	w.run(10 * time.Second)
-	if !bytes.Equal(later(), want) {
+	if !bytes.Equal(joined(later), want) {
 		t.Error("the snapshot changed")
 	}
 }

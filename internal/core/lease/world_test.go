@@ -3,6 +3,7 @@ package lease
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -157,14 +158,21 @@ func (w *world) witnesses() []id.Host {
 // failOver goes on from a snapshot, as a replica that has only just caught up would.
 func (w *world) failOver() {
 	w.t.Helper()
-	saved := w.Snapshot()()
+	saved := joined(w.Snapshot())
 	l, err := rollout.LoadLedger(saved, w.Revision())
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	if !bytes.Equal(l.Snapshot()(), saved) {
+	if !bytes.Equal(joined(l.Snapshot()), saved) {
 		w.t.Fatal("a loaded ledger saves differently")
 	}
 	w.Writer = l
 	w.lead()
+}
+
+func joined(pieces iter.Seq[[]byte]) (all []byte) {
+	for piece := range pieces {
+		all = append(all, piece...)
+	}
+	return all
 }

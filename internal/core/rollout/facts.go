@@ -146,8 +146,8 @@ func (w *window) bound(a policy.Addr) bool {
 	return w.recent != nil && w.recent.turns.OfVM(a) > 0 || w.facts.Bound(a)
 }
 
-// encode returns the facts at the floor and then each later change, as policy.LoadTable reads them. It is the same on every replica.
-func (w *window) encode() []byte {
+// appendTo adds the facts at the floor and then each later change, as policy.LoadTable reads them. It is the same on every replica.
+func (w *window) appendTo(b []byte) []byte {
 	facts, later := w.facts, []byte(nil)
 	if r := w.recent; r != nil {
 		facts, later = r.base, policy.After(r.ops, w.floor)
@@ -156,10 +156,10 @@ func (w *window) encode() []byte {
 			facts.Apply(g, &d.Op)
 		}
 	}
-	return append(facts.Append(make([]byte, 0, facts.Size()+len(later))), later...)
+	return append(facts.Append(slices.Grow(b, facts.Size()+len(later))), later...)
 }
 
-func (w *window) buildTable() *policy.Table { return must(policy.LoadTable(w.encode(), w.floor)) }
+func (w *window) buildTable() *policy.Table { return must(policy.LoadTable(w.appendTo(nil), w.floor)) }
 
 // Facts returns a tenant's at the newest version. They are valid until the next command.
 func (l *Ledger) Facts(t id.Tenant) policy.Facts { return l.window(t).facts }

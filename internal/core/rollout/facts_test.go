@@ -170,8 +170,8 @@ func TestAWindowIsWhatATableMakesOfTheSameOps(t *testing.T) {
 			}
 			mostShared = max(mostShared, ledgers[0].Turns(tenant).Shared())
 			if f.IntN(8) == 0 {
-				stored := ledgers[1].Snapshot()()
-				if !bytes.Equal(stored, ledgers[0].Snapshot()()) {
+				stored := joined(ledgers[1].Snapshot())
+				if !bytes.Equal(stored, joined(ledgers[0].Snapshot())) {
 					t.Fatalf("seed %d, step %d: a loaded ledger has another snapshot", seed, step)
 				}
 				ledgers[1], frozen[ledgers[0].Freeze()] = must(LoadLedger(stored, ledgers[1].Revision())), oracle{must(policy.LoadTable(o.Encode(), o.Floor()))}

@@ -61,7 +61,7 @@ func TestAHostJudgesAsTheWholeWindowDoesAndHoldsNoMoreThanItNeeds(t *testing.T) 
 		}
 		for step := range 300 {
 			if step%50 == 0 {
-				l = must(LoadLedger(l.Snapshot()(), l.Revision()))
+				l = must(LoadLedger(joined(l.Snapshot()), l.Revision()))
 			}
 			ops := make([]policy.Op, 1+f.IntN(2)*f.IntN(6))
 			for i := range ops {
@@ -137,7 +137,7 @@ func TestAMemberThatComesAndGoesWithinTheWindowBringsNoRules(t *testing.T) {
 	l.Next()
 	l.Change(tenant, []policy.Op{put(1), {Kind: policy.AddRule, Group: 1, Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.UDP, Lo: 80, Hi: 80}}})
 	for i, op := range []policy.Op{put(), put(1), put(), put(1)} {
-		l = must(LoadLedger(l.Snapshot()(), l.Revision()))
+		l = must(LoadLedger(joined(l.Snapshot()), l.Revision()))
 		l.Next()
 		l.Change(tenant, []policy.Op{op})
 		if size := len(l.Events().Edits[0].Local); size > 0 {

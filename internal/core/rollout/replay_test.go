@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"iter"
 	"testing"
 	"time"
 
@@ -43,7 +44,7 @@ func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	l := NewLedger()
 	age := func() time.Duration {
-		return NewTracker(now, must(LoadLedger(l.Snapshot()(), revision.Current)).Freeze()).Rollouts(now).AgedAt(now).Rollouts[0].Age
+		return NewTracker(now, must(LoadLedger(joined(l.Snapshot()), revision.Current)).Freeze()).Rollouts(now).AgedAt(now).Rollouts[0].Age
 	}
 	l.Begin(1, [32]byte{}, revision.Current)
 	l.Next()
@@ -58,4 +59,11 @@ func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
 	if age() != 0 {
 		t.Errorf("after a restore its age is %v", age())
 	}
+}
+
+func joined(pieces iter.Seq[[]byte]) (all []byte) {
+	for piece := range pieces {
+		all = append(all, piece...)
+	}
+	return all
 }

@@ -183,7 +183,7 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 			}
 			switch f.IntN(20) {
 			case 0:
-				l = must(LoadLedger(l.Snapshot()(), l.Revision()))
+				l = must(LoadLedger(joined(l.Snapshot()), l.Revision()))
 			case 1, 2, 3:
 				v := l.Next()
 				l.Apply(&Command{Advances: []Advance{{Tenant: tenant, Cleared: v, Opened: v}}})

@@ -30,7 +30,7 @@ func TestAChangeOfAMovingVMConcernsBothItsHosts(t *testing.T) {
 			}
 			l.Change(tenant, facts)
 			if reloaded {
-				l = must(LoadLedger(l.Snapshot()(), l.Revision()))
+				l = must(LoadLedger(joined(l.Snapshot()), l.Revision()))
 			}
 			l.Next()
 			l.Change(tenant, []policy.Op{op})

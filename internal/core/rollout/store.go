@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -59,41 +60,64 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Snapshot captures the ledger at the cost of a Freeze, and counts as a write to it. The function that it
-// returns encodes the capture, the same on every replica, and can run beside later commands.
-func (l Writer) Snapshot() func() []byte {
+// Snapshot captures the ledger at the cost of a Freeze, and counts as a write to it. What it returns
+// encodes the capture a piece at a time, the same on every replica, and can run beside later commands. A piece is valid until the next.
+func (l Writer) Snapshot() iter.Seq[[]byte] {
 	s := storedLedger{
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Starts: l.starts,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated, Leaving: l.leaving,
 	}
 	s.ReloadAt, s.Rotation, s.Network.Secrets = l.reloadAt, l.rotation, policy.Secrets{}
 	p := l.Freeze().published
-	return func() []byte {
+	return func(yield func([]byte) bool) {
 		s := s
-		s.Hosts, s.Windows = make([]Host, 0, p.hosts.Len()), make([]storedWindow, 0, p.settled.Len()+p.rolling.Len())
+		s.Hosts = make([]Host, 0, p.hosts.Len())
 		for h := range p.hosts.Values() {
 			s.Hosts = append(s.Hosts, *h)
 		}
-		for t, w := range p.windows {
-			s.Windows = append(s.Windows, storedWindow{Tenant: t, Floor: w.floor, Pending: w.pending, Naming: w.naming, window: w})
-		}
 		slices.SortFunc(s.Hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
-		slices.SortFunc(s.Windows, func(a, b storedWindow) int { return cmp.Compare(a.Tenant, b.Tenant) })
-		size := 128 * len(s.Hosts) // a guess, so that the buffer seldom has to grow
-		for i := range s.Windows {
-			w := &s.Windows[i]
-			w.Facts = w.window.encode()
-			size += 32*(1+len(w.Pending)) + len(w.Facts)
+		if yield(must(cbor.Marshal(&s))) {
+			p.encodeWindows(yield)
 		}
-		out := bytes.NewBuffer(make([]byte, 0, size))
-		return must(out, cbor.MarshalToBuffer(&s, out)).Bytes()
+	}
+}
+
+// encodeWindows yields what follows a storedLedger: the windows that it lacks, one after another.
+func (p *published) encodeWindows(yield func([]byte) bool) {
+	const pieceSize = 64 << 10
+	type entry struct {
+		tenant id.Tenant
+		window *window
+	}
+	all := make([]entry, 0, p.settled.Len()+p.rolling.Len())
+	for t, w := range p.windows {
+		all = append(all, entry{t, w})
+	}
+	slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(a.tenant, b.tenant) })
+	var piece bytes.Buffer
+	var stored storedWindow
+	for i, e := range all {
+		w := e.window
+		stored = storedWindow{Tenant: e.tenant, Floor: w.floor, Facts: w.appendTo(stored.Facts[:0]), Pending: w.pending, Naming: w.naming}
+		must(0, cbor.MarshalToBuffer(&stored, &piece))
+		if piece.Len() >= pieceSize || i == len(all)-1 {
+			if !yield(piece.Bytes()) {
+				return
+			}
+			piece.Reset()
+		}
 	}
 }
 
 // readLedger returns a ledger that has yet to take its windows in.
 func readLedger(data []byte, at revision.Number) (Writer, []storedWindow, error) {
 	var s storedLedger
-	if err := storedDecoding.Unmarshal(data, &s); err != nil {
+	rest, err := storedDecoding.UnmarshalFirst(data, &s)
+	for err == nil && len(rest) > 0 {
+		s.Windows = append(s.Windows, storedWindow{})
+		rest, err = storedDecoding.UnmarshalFirst(rest, &s.Windows[len(s.Windows)-1])
+	}
+	if err != nil {
 		return Writer{}, nil, fmt.Errorf("reading the ledger: %w", err)
 	}
 	if s.Format != storedFormat {

@@ -55,6 +55,7 @@ type header struct {
 
 // Snapshot captures the state without copying its records or histories.
 // The function that it returns may run while later commands apply, and writes the same bytes for the same state.
+// It never works for long without a write, which may be empty, so the writer can set its pace.
 func Snapshot(s *store.Txn) func(io.Writer) error {
 	frozen, ledger := s.Capture()
 	rs := s.Receipts()
@@ -64,8 +65,10 @@ func Snapshot(s *store.Txn) func(io.Writer) error {
 	return func(out io.Writer) error {
 		w := partWriter{out: model.Encoding.NewEncoder(out)}
 		_, w.err = io.WriteString(out, Heading)
-		for piece := range slices.Chunk(ledger(), store.BytesPerPart) {
-			w.write(part{Ledger: piece})
+		for encoded := range ledger {
+			for piece := range slices.Chunk(encoded, store.BytesPerPart) {
+				w.write(part{Ledger: piece})
+			}
 		}
 		writeRequests(&w, requests)
 		writeRuns(&w, older, func(b []byte) part { return part{Receipts: b} })
@@ -73,7 +76,7 @@ func Snapshot(s *store.Txn) func(io.Writer) error {
 		writeRuns(&w, long, func(b []byte) part { return part{LongAnswers: b} })
 		writeRuns(&w, undated, func(b []byte) part { return part{UndatedReceipts: b} })
 		w.write(part{Header: &header{
-			Revision: frozen.Ledger().Revision(), Layout: model.PackedLayout, Results: frozen.Results(), Fingerprints: frozen.Fingerprints(),
+			Revision: frozen.Ledger().Revision(), Layout: model.PackedLayout, Results: frozen.Results(), Fingerprints: frozen.Fingerprints(func() { _, _ = out.Write(nil) }),
 			KeyTicks: keyTicks, KeyDates: keyDates,
 		}})
 		for _, kind := range store.Kinds {

@@ -24,13 +24,18 @@ func (s *View) Results() fingerprint.Sum { return s.results }
 func (s *Txn) SetResults(sum fingerprint.Sum) { s.results = sum }
 
 // Fingerprint is that of all the records. It reads each of them.
-func (s *View) Fingerprint() fingerprint.Sum { return fingerprint.Of(s.Fingerprints()) }
+func (s *View) Fingerprint() fingerprint.Sum { return s.PacedFingerprint(func() {}) }
+
+// PacedFingerprint is Fingerprint for the background. It calls rest between records.
+func (s *View) PacedFingerprint(rest func()) fingerprint.Sum {
+	return fingerprint.Of(s.Fingerprints(rest))
+}
 
 // Fingerprints has one for each of the Kinds.
-func (s *View) Fingerprints() []fingerprint.Sum {
+func (s *View) Fingerprints(rest func()) []fingerprint.Sum {
 	sums := make([]fingerprint.Sum, len(Kinds))
 	for i, kind := range Kinds {
-		sums[i] = kind.fingerprint(s)
+		sums[i] = kind.fingerprint(s, rest)
 	}
 	return sums
 }
@@ -42,7 +47,7 @@ func (s *View) LoadedAt() id.Version { return s.loaded }
 func (s *Txn) CheckLoaded() error {
 	altered := make([]string, min(len(s.savedAs), len(Kinds)))
 	parallel.For(len(altered), func(i int) {
-		if kind := Kinds[i]; kind.fingerprint(s.View) != s.savedAs[i] {
+		if kind := Kinds[i]; kind.fingerprint(s.View, func() {}) != s.savedAs[i] {
 			altered[i] = kind.Name()
 		}
 	})
@@ -52,19 +57,16 @@ func (s *Txn) CheckLoaded() error {
 	return nil
 }
 
-// sumOf does not depend on the records' order.
-func sumOf[T any](records iter.Seq[T], of func(T) fingerprint.Sum) (sum fingerprint.Sum) {
-	for record := range records {
-		sum += of(record)
+// sumsOf yields the fingerprint of each record.
+func sumsOf[T any](records iter.Seq[T], of func(T) fingerprint.Sum) iter.Seq[fingerprint.Sum] {
+	return func(yield func(fingerprint.Sum) bool) {
+		records(func(record T) bool { return yield(of(record)) })
 	}
-	return sum
 }
 
-// sumOfPages covers the bytes of one kind of record, whatever pages they are in. A load unpacks each and packs it again, so this shows what that has lost.
-func (s *View) sumOfPages(kind byte) (sum fingerprint.Sum) {
-	eachPacked(slices.Collect(s.tenants.Values()), kind, func(record []byte) bool {
-		sum += fingerprint.Sum(xxhash.Sum64(record))
-		return true
-	})
-	return sum
+// sumsOfPages covers the bytes of one kind of record, whatever pages they are in. A load unpacks each and packs it again, so this shows what that has lost.
+func (s *View) sumsOfPages(kind byte) iter.Seq[fingerprint.Sum] {
+	return func(yield func(fingerprint.Sum) bool) {
+		eachPacked(slices.Collect(s.tenants.Values()), kind, func(record []byte) bool { return yield(fingerprint.Sum(xxhash.Sum64(record))) })
+	}
 }

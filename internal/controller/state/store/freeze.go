@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -28,8 +29,8 @@ func (s *Txn) Freeze() *View {
 	return s.frozen
 }
 
-// Capture is Freeze for a snapshot, which any reader of the live state may take. The function encodes the ledger as it is now.
-func (s *Txn) Capture() (frozen *View, ledger func() []byte) {
+// Capture is Freeze for a snapshot, which any reader of the live state may take. The ledger is encoded as it is now.
+func (s *Txn) Capture() (frozen *View, ledger iter.Seq[[]byte]) {
 	s.copying.Lock()
 	defer s.copying.Unlock()
 	ledger = s.writer.Snapshot()

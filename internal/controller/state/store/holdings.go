@@ -102,8 +102,8 @@ func (s *View) Assets() iter.Seq[model.Asset] {
 }
 
 // TouchedSince lists, in order, the assets whose Holding may differ in an earlier copy of the state, and all those on some hosts.
-// Its cost is that of the writes between the two, and of a look at each host.
-func (s *View) TouchedSince(earlier *View, also func(id.Host) bool) (assets []model.Asset) {
+// Its cost is that of the writes between the two, and of a look at each host. It calls rest between tenants.
+func (s *View) TouchedSince(earlier *View, also func(id.Host) bool, rest func()) (assets []model.Asset) {
 	addrs := s.floating.Written(&earlier.floating)
 	for h := range s.hosts.Keys() {
 		if also(h) {
@@ -111,6 +111,7 @@ func (s *View) TouchedSince(earlier *View, also func(id.Host) bool) (assets []mo
 		}
 	}
 	for _, t := range model.SortedSet(s.tenants.Written(&earlier.tenants)) {
+		rest()
 		for d := range s.TenantOrNone(t).pages.Since(earlier.TenantOrNone(t).pages) {
 			if d.Key[0] == keyVM {
 				assets = append(assets, model.Asset{Tenant: t, VM: numberIn[id.VM](d.Key[1:])})

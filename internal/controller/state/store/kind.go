@@ -26,7 +26,7 @@ type Kind interface {
 	// Check fails where Load does, but stores only what later checks need.
 	Check(s *Txn, parts [][]byte) error
 
-	fingerprint(*View) fingerprint.Sum
+	fingerprint(s *View, rest func()) fingerprint.Sum
 }
 
 const (
@@ -52,21 +52,32 @@ type kind[T any] struct {
 	// One of these stores records that are being loaded, and indexes them as a command would.
 	put    func(*Txn, *T)
 	putAll func(*Txn, []*T)
-	// sum, if there is one, replaces the fingerprint of all.
-	sum func(*View) fingerprint.Sum
+	// sums, if there is one, replaces the fingerprints of all. Their order does not matter.
+	sums func(*View) iter.Seq[fingerprint.Sum]
 }
 
 func (k *kind[T]) Key() int     { return k.key }
 func (k *kind[T]) Name() string { return k.name }
 
-func (k *kind[T]) fingerprint(s *View) fingerprint.Sum {
-	switch {
-	case k.sum != nil:
-		return k.sum(s)
-	case k.inPages != 0:
-		return s.sumOfPages(k.inPages)
+func (k *kind[T]) fingerprint(s *View, rest func()) (total fingerprint.Sum) {
+	const perRest = 64
+	n := 0
+	for sum := range k.fingerprints(s) {
+		if total, n = total+sum, n+1; n%perRest == 0 {
+			rest()
+		}
 	}
-	return fingerprint.Of(k.all(s))
+	return total
+}
+
+func (k *kind[T]) fingerprints(s *View) iter.Seq[fingerprint.Sum] {
+	switch {
+	case k.sums != nil:
+		return k.sums(s)
+	case k.inPages != 0:
+		return s.sumsOfPages(k.inPages)
+	}
+	return sumsOf(slices.Values(k.all(s)), func(record *T) fingerprint.Sum { return fingerprint.Of(record) })
 }
 
 func (k *kind[T]) Parts(s *View) iter.Seq[[]byte] {

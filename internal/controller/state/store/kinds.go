@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -27,8 +28,8 @@ var Kinds = []Kind{
 			return each(s.AllHosts(), func(h *HostEntry) *model.Host { return &h.Host })
 		},
 		put: func(s *Txn, h *model.Host) { s.StoreHost(*h) },
-		sum: func(s *View) fingerprint.Sum {
-			return sumOf(s.hosts.Values(), func(h *HostEntry) fingerprint.Sum { return model.FingerprintOf(&h.Host, s.ledger.Host(h.ID)) })
+		sums: func(s *View) iter.Seq[fingerprint.Sum] {
+			return sumsOf(s.hosts.Values(), func(h *HostEntry) fingerprint.Sum { return model.FingerprintOf(&h.Host, s.ledger.Host(h.ID)) })
 		},
 	},
 	&kind[model.Disk]{
@@ -45,8 +46,8 @@ var Kinds = []Kind{
 			t.Usage.DiskMiB = s.replacedMiB(t.ID)
 			s.StoreTenant(*t)
 		},
-		sum: func(s *View) fingerprint.Sum {
-			return sumOf(s.tenants.Values(), func(t *TenantEntry) fingerprint.Sum { return fingerprint.Of(&t.Tenant) })
+		sums: func(s *View) iter.Seq[fingerprint.Sum] {
+			return sumsOf(s.tenants.Values(), func(t *TenantEntry) fingerprint.Sum { return fingerprint.Of(&t.Tenant) })
 		},
 	},
 	&kind[model.DiskSnapshot]{
@@ -59,7 +60,12 @@ var Kinds = []Kind{
 		key: 7, name: "chores", all: (*View).AllChores,
 		put: func(s *Txn, c *model.Chore) { s.StoreChore(model.Diff[model.Chore]{After: c}) },
 	},
-	&kind[model.Token]{key: 8, name: "tokens", all: (*View).AllTokens, put: (*Txn).StoreToken},
+	&kind[model.Token]{
+		key: 8, name: "tokens", all: (*View).AllTokens, put: (*Txn).StoreToken,
+		sums: func(s *View) iter.Seq[fingerprint.Sum] {
+			return sumsOf(s.tokens.Values(), func(t *model.Token) fingerprint.Sum { return fingerprint.Of(t) })
+		},
+	},
 	listKind(9, "retired secrets", func(s *View) *cow.Map[id.Tenant, []SecretMark] { return &s.retired }),
 	&kind[model.Floating]{
 		key: 10, name: "floating addresses", all: (*View).AllFloating, put: (*Txn).StoreFloating,
