@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -174,11 +173,15 @@ func (l *Lane) channelTo(h *hostCopy) wire.Channel {
 
 // logsSince lists the logs that have been touched after a version, of those with some indexes. The list is valid until the next call.
 func (l *Lane) logsSince(indexes []int32, from id.Version) []*tenantLog {
-	logs := slices.Grow(l.scratch.emptyLogs(), len(indexes))
-	for _, i := range indexes {
-		if l.touches.after(i, from) {
-			logs = append(logs, l.logs[i])
-		}
+	l.scratch.touched = l.touches.after(l.scratch.touched[:0], indexes, from)
+	return l.touchedLogs()
+}
+
+// touchedLogs lists those that scratch.touched names.
+func (l *Lane) touchedLogs() []*tenantLog {
+	logs := l.scratch.emptyLogs()
+	for _, i := range l.scratch.touched {
+		logs = append(logs, l.logs[i])
 	}
 	l.scratch.logs = logs
 	return logs

@@ -35,21 +35,19 @@ func (l *Lane) prefetchLogs(slots []int32) {
 			sum += uint64(tenants[0]+tenants[len(tenants)/2]+tenants[len(tenants)-1]) + l.locals[slot].tenants
 		}
 	}
-	lacked := l.scratch.emptyLogs()
+	l.scratch.touched = l.scratch.touched[:0]
 	for _, slot := range slots {
-		k := &links[slot]
-		for _, i := range k.tenants {
-			if l.touches.after(i, k.head) {
-				lacked = append(lacked, l.logs[i])
-			}
-		}
+		l.scratch.touched = l.touches.after(l.scratch.touched, links[slot].tenants, links[slot].head)
+	}
+	lacked := l.touchedLogs()
+	for _, log := range lacked {
+		sum += uint64(log.touched) + uint64(len(log.bytes))
 	}
 	for _, log := range lacked {
-		if n := len(log.changes); n > 0 && log.floor > 0 {
+		if n := len(log.changes); n > 0 {
 			sum += uint64(log.changes[n-1].start) + uint64(log.bytes[len(log.bytes)-1])
 		}
 	}
-	l.scratch.logs = lacked
 	l.scratch.prefetched += sum
 }
 

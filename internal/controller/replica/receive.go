@@ -156,7 +156,7 @@ func (l *Lane) receive(now time.Duration, from route, slot int32, datagram []byt
 
 func (l *Lane) hearAck(now time.Duration, from route, slot int32, a *wire.Ack) {
 	k := &l.rounds.links[slot]
-	host := k.host.ID
+	host := k.id
 	if !l.replica.inHistory(l.edition, host, a) {
 		return
 	}

@@ -20,8 +20,8 @@ type touches struct {
 // A sieve reaches back about a tenth of a second at the highest rates, which few hosts are behind, and is at most 6% full.
 const sieveBits, sieveSpan = 1 << 16, 2048
 
-func sieveBit(index int32) (word uint32, bit uint64) {
-	return uint32(index) % sieveBits / 64, 1 << (uint32(index) % 64)
+func sieveBit(index int32) (word, bit uint32) {
+	return uint32(index) % sieveBits / 64, uint32(index) % 64
 }
 
 func (t *touches) set(index int32, v id.Version) {
@@ -33,12 +33,31 @@ func (t *touches) set(index int32, v id.Version) {
 	t.versions = rollout.Grown(t.versions, index)
 	t.versions[index], t.newest = v, max(t.newest, v)
 	word, bit := sieveBit(index)
-	t.sieve[word] |= bit
-	t.next[word] |= bit
+	t.sieve[word] |= 1 << bit
+	t.next[word] |= 1 << bit
 }
 
-// after reports whether a log has been touched after a version.
-func (t *touches) after(index int32, v id.Version) bool {
-	word, bit := sieveBit(index)
-	return (v < t.sievedFrom || t.sieve[word]&bit != 0) && t.versions[index] > v
+// after appends those of some indexes whose logs have been touched after a version.
+// Which they are is chance, so each is written and only then counted, and no branch depends on it.
+func (t *touches) after(touched, indexes []int32, v id.Version) []int32 {
+	start := len(touched)
+	touched = append(touched, indexes...)
+	list := touched[start:]
+	if v >= t.sievedFrom {
+		n := 0
+		for _, index := range list {
+			word, bit := sieveBit(index)
+			list[n] = index
+			n += int(t.sieve[word] >> bit & 1)
+		}
+		list = list[:n]
+	}
+	n := 0
+	for _, index := range list {
+		list[n] = index
+		if t.versions[index] > v {
+			n++
+		}
+	}
+	return touched[:start+n]
 }

@@ -20,7 +20,8 @@ func TestTheSieveHidesNoTouchedLog(t *testing.T) {
 		indexes = append(indexes, index)
 		for range 20 {
 			asked := indexes[max(0, n-r.IntN(3*sieveSpan))]
-			if v := want[asked]; v > 0 && !all.after(asked, v-1) || all.after(asked, v) {
+			after := func(v id.Version) bool { return len(all.after(nil, []int32{asked}, v)) == 1 }
+			if v := want[asked]; v > 0 && !after(v-1) || after(v) {
 				t.Fatalf("after %d touches, that of log %d is not at version %d", n, asked, v)
 			}
 		}

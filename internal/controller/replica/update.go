@@ -16,6 +16,7 @@ type scratch struct {
 	ack        wire.Ack
 	prefetched uint64 // keeps the compiler from dropping those reads
 	shared     []byte
+	touched    []int32 // indexes of logs
 	logs       []*tenantLog
 }
 
