@@ -22,8 +22,8 @@ const (
 	// Such changes wait for one too once they come more often than promptGap, for a promptBurst or more.
 	// Rounds then hardly pause, and tell their hosts for a tenth of the datagrams.
 	promptGap, promptBurst = 400 * time.Microsecond, 100
-	// racksPerDeal is how many racks a lane is dealt before the next gets any. So a small fleet wakes only one lane.
-	racksPerDeal = 64
+	// racksPerDeal is how many racks a lane is dealt before the next gets any. So a small fleet wakes only one lane, and a large one is shared evenly.
+	racksPerDeal = 16
 )
 
 // publisher turns commands into editions. Only the applier uses it.
