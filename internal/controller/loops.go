@@ -29,6 +29,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		began := time.Now()
 		c.contact.run(c.Now())
 		is := c.leadership.Load()
 		if is.leader == c.Node.ID {
@@ -55,7 +56,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 		}
 		timer.Reset(out.Again.Sub(c.Now()))
 		if out.Lead != nil || out.ToLeader != nil || len(out.Propose) > 0 {
-			time.Sleep(timing.Step) // under load, messages and commands then grow, and their number does not
+			time.Sleep(timing.Step - time.Since(began)) // under load, messages and commands then grow, and their number does not
 		}
 	}
 }
