@@ -42,11 +42,14 @@ func admit(s *store.View, host id.Host, enrolled [32]byte) error {
 }
 
 // LinkKey returns the key of a host's datagrams. It takes no lock.
-func (r *Replica) LinkKey(host id.Host) (wire.Key, error) { return linkKey(r.State(), host) }
+func (r *Replica) LinkKey(host id.Host) (wire.Key, error) { return r.newest.Load().linkKey(host) }
 
-func linkKey(s *store.View, host id.Host) (wire.Key, error) {
-	record, _ := s.Host(host)
-	return wire.EpochKey(s.Ledger().Secret(), s.Ledger().Epoch()).ForHost(host, record.Key), admit(s, host, record.Key)
+func (s *standing) linkKey(host id.Host) (wire.Key, error) {
+	h := s.hosts.Get(host)
+	if h == nil {
+		return wire.Key{}, admit(s.state, host, [32]byte{})
+	}
+	return h.linkKey, admit(s.state, host, h.key)
 }
 
 // Rack returns a number for a host's rack, or zero if it names none. It takes no lock.
@@ -65,7 +68,7 @@ func (r *Replica) Seated(host id.Host) bool { return r.State().Ledger().Seated(h
 func (r *Replica) Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error) {
 	e := r.newest.Load()
 	ledger := e.state.Ledger()
-	present, err := linkKey(e.state, host)
+	present, err := e.linkKey(host)
 	switch {
 	case err != nil:
 		return nil, err
