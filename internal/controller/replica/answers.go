@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -78,6 +79,12 @@ func (l *Lane) answerRequest(now time.Duration, q *request, term uint64, out *Ou
 	if k.channel == (wire.Channel{}) || q.ack.Start.At != 0 && l.replica.lacks(l.edition, q.host, q.ack.Start, q.head) {
 		return
 	}
+	answer := l.answerTo(q, k.host, term)
+	if answer.Live != 0 && l.rounds.mayCarry(slot, q) {
+		answer.InRound, k.answer = true, answer
+		l.rounds.gather(slot)
+		return
+	}
 	limit, elseInRound, choked := l.cfg.MaxUpdate, false, false
 	if k.token == q.token {
 		q.head = max(q.head, k.head)
@@ -112,16 +119,31 @@ func (l *Lane) answerRequest(now time.Duration, q *request, term uint64, out *Ou
 	if q.Unanswered > 0 {
 		l.rounds.notePushed(now, slot, len(u.Edits))
 	}
-	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Term: term}
-	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
-		u.Answer.Live = live.ID
-		u.Answer.FleetEnforced = l.edition.state.EnforcedUpTo(id.Fleet)
-		u.Answer.AddressesAt = l.edition.state.RecordsAddresses(q.host, q.Request)
-	}
-	if k.host.Session(q.Returns, q.token) == nil {
-		u.Answer.Returned = q.Returns
-	}
+	u.Stamp, u.Answer = stamp(now), answer
 	if q.from.relay != 0 {
 		out.through(relay, len(out.parcels)-1, l.rounds.relayWait(), nil)
 	}
+}
+
+func (l *Lane) answerTo(q *request, h *hostCopy, term uint64) *wire.Answer {
+	a := &wire.Answer{Request: q.ID, Joining: q.joining, Term: term}
+	if live := h.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
+		a.Live = live.ID
+		a.FleetEnforced = l.edition.state.EnforcedUpTo(id.Fleet)
+		a.AddressesAt = l.edition.state.RecordsAddresses(q.host, q.Request)
+	}
+	if h.Session(q.Returns, q.token) == nil {
+		a.Returned = q.Returns
+	}
+	return a
+}
+
+// mayCarry reports whether the answer to a renewal can wait for the host's next round, which saves a datagram each way.
+// That round must be about to come, and all must be well with the host. A host that has to ask again is answered alone.
+func (s *rounds) mayCarry(slot int32, q *request) bool {
+	k := &s.links[slot]
+	routine := q.from == route{addr: k.addr} && q.Unanswered == 0 && q.Returns == 0 && !q.Small && !q.Behind && !q.Dark && !q.CutOff && q.ack.Leased
+	well := k.token == q.token && k.failures == 0 && k.slowAt == 0 && k.omittedFrom == 0 && !k.heavy
+	soon := s.trip < timing.Retry/2 && len(k.rack.due)+len(s.wholes) > 0
+	return routine && well && soon && s.sendsTo(slot)
 }

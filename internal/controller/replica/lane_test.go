@@ -246,3 +246,26 @@ func TestALaneKeepsNoOutdatedLogForAHostThatWasOnceBehind(t *testing.T) {
 	}
 	runtime.KeepAlive(f)
 }
+
+func TestARoutineAnswerGoesWithTheRoundThatIsDue(t *testing.T) {
+	for name, c := range map[string]struct {
+		unanswered time.Duration
+		datagrams  int
+	}{"routine": {0, 1}, "asked again": {timing.Retry, 2}} {
+		s := racked(t, 3, 40)
+		l, host, out := s.lanes[0], s.up[7], new(Outbox)
+		for _, host := range slices.Concat(s.up, s.up) { // which settles the last probe of a witness
+			s.acknowledge(host, s.state.Ledger().Version())
+		}
+		h := s.state.Ledger().Host(host)
+		s.apply(&apply.Command{Actor: s.operator(), AddPool: &apply.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+		asked := &wire.Request{ID: wire.RequestID{At: s.now.UnixNano()}, Session: h.Latest, Unanswered: c.unanswered}
+		q := request{host: host, token: 77, came: s.now, from: route{addr: h.Tunnel}, Request: asked, ack: &wire.Ack{Leased: true}}
+		l.answers.confirmed = []confirmed{{requests: []request{q}}}
+		l.Turn(s.now, out)
+		answered := slices.DeleteFunc(slices.Clone(out.parcels), func(p parcel) bool { return p.Answer == nil })
+		if n := len(out.Seal()); n != c.datagrams || len(answered) != 1 || answered[0].Answer.Live != h.Latest || answered[0].Answer.InRound != (n == 1) {
+			t.Errorf("%s: the round took %d datagrams, with %d answers", name, n, len(answered))
+		}
+	}
+}

@@ -79,6 +79,7 @@ type link struct {
 	tenants          []int32      // indexes of logs, or nil if they must be listed again
 	profileAt, vmsAt id.Version   // the host's
 	rack             *rack
+	answer           *wire.Answer // or nil, for its next update
 
 	// sent is the newest version sent, at sentAt. waitingSince is zero once that is acknowledged.
 	sent                 id.Version
@@ -156,7 +157,7 @@ func (s *rounds) follow(h *hostCopy) {
 		latest = h.Sessions[n-1]
 	}
 	if latest.Token != k.token {
-		k.head, k.unanswered = 0, 0
+		k.head, k.unanswered, k.answer = 0, 0, nil
 	}
 	k.token, k.joined, k.addr = latest.Token, latest.ID.Joined(), latest.Witness
 	s.marks[h.Slot()] |= dealt
@@ -170,7 +171,7 @@ func (s *rounds) forget(slot int32) {
 	}
 	s.marks[slot] &^= dealt
 	k := &s.links[slot]
-	k.host, k.token, k.channel = nil, 0, wire.Channel{}
+	k.host, k.token, k.channel, k.answer = nil, 0, wire.Channel{}, nil
 }
 
 // await has a barrier's hosts sent an edition.
@@ -352,7 +353,7 @@ func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, shared 
 	k := &s.links[slot]
 	k.relayed, k.heavy = false, !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
 	s.notePushed(now, slot, len(u.Edits)+shared)
-	k.sent, k.sentAt, k.again, k.called, k.omittedFrom = u.To, now, false, false, 0
+	k.sent, k.sentAt, k.again, k.called, k.omittedFrom, k.answer = u.To, now, false, false, 0, nil
 	if u.Omitted {
 		k.omittedFrom = u.From + 1
 	}

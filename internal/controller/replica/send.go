@@ -88,7 +88,7 @@ func (l *Lane) nextUpdate(now time.Duration, slot int32, limit int, shared bool,
 	}
 	k, u := &s.links[slot], out.add(to)
 	l.update(u, slot, k.token, k.head, limit, shared)
-	u.Stamp, u.Called = stamp(now), k.called
+	u.Stamp, u.Called, u.Answer = stamp(now), k.called, k.answer
 	return u
 }
 

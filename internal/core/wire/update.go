@@ -115,6 +115,8 @@ type Answer struct {
 	FleetEnforced id.Version `cbor:"1160,keyasint,omitempty"`
 	// AddressesAt goes with Live. Unless zero, it is a version at which the state had the request's further addresses as the host's.
 	AddressesAt id.Version `cbor:"1161,keyasint,omitempty"`
+	// InRound says that it has waited for the host's round, and so says nothing of the way that the request went.
+	InRound bool `cbor:"1227,keyasint,omitempty"`
 }
 
 const omittedBit, calledBit, sharedBit, revokedBit, skipsFencesBit, shownBit, vmsBit = 1, 2, 4, 8, 16, 32, 64

@@ -339,7 +339,7 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 
 // noteAnswer follows an update. witness is zero if it came direct.
 func (c *Core) noteAnswer(witness policy.Endpoint) {
-	if a := c.update.Answer; a != nil {
+	if a := c.update.Answer; a != nil && !a.InRound {
 		c.heardThrough(a.Request, witness)
 	}
 }
