@@ -53,15 +53,22 @@ func TestTwoHostsThatDieInTurnAreWaitedOutTogether(t *testing.T) {
 	w.enforcedAfter(1, w.rule(1, policy.RemoveRule), lease, boundedWait)
 }
 
-func TestALoadingHostClearsRevocationsButOpensNoGrant(t *testing.T) {
+func TestAHostThatHasShedATenantClearsItsRevocationsButOpensNoGrant(t *testing.T) {
 	w := newWorld(t, 3)
 	w.place(1, 1, 2)
-	w.loading[2] = []id.Tenant{1}
+	w.loading[2], w.sheds = []id.Tenant{1}, true
 	grant := w.rule(1, policy.AddRule)
 	w.enforcedAfter(1, w.rule(1, policy.RemoveRule), 0, atOnce)
 	w.stillPending(1, grant, time.Second)
 	delete(w.loading, 2)
 	w.enforcedAfter(1, grant, 0, atOnce)
+}
+
+func TestNoGrantWaitsForAHostToLoadATenantThatIsNewToIt(t *testing.T) {
+	w := newWorld(t, 3)
+	w.loading[2] = []id.Tenant{1}
+	w.place(1, 1, 2)
+	w.enforcedAfter(1, w.rule(1, policy.AddRule), 0, atOnce)
 }
 
 func TestANewSessionStandsForAnOldOneOnlyWithItsToken(t *testing.T) {

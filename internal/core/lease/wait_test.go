@@ -110,7 +110,7 @@ func TestAHoldEndsALeaseAfterTheLastHostHasJoined(t *testing.T) {
 func TestAGrantWaitsForALoadThatOutlastsItsSession(t *testing.T) {
 	w := newWorld(t, 12)
 	w.place(1, 1, 12)
-	w.loading[12] = []id.Tenant{1}
+	w.loading[12], w.sheds = []id.Tenant{1}, true
 	grant := w.rule(1, policy.AddRule)
 	w.run(time.Second)
 	w.join(12, 12)

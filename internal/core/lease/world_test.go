@@ -28,6 +28,7 @@ type world struct {
 	dependants map[id.Host][]id.Host // by witness
 	silent     map[id.Host]bool
 	loading    map[id.Host][]id.Tenant
+	sheds      bool            // all those tenants
 	seen       rollout.Outcome // all commands' outcomes so far
 }
 
@@ -112,7 +113,11 @@ func (w *world) run(d time.Duration) {
 		w.now = w.now.Add(step)
 		for h := range w.Hosts() {
 			if !w.silent[h.ID] && h.Live() != nil {
-				w.tracker.Hear(w.now, h.Slot(), &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
+				a := &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]}
+				if w.sheds {
+					a.Shed = a.Loading
+				}
+				w.tracker.Hear(w.now, h.Slot(), a)
 				w.leader.Hear(w.now, h.ID, w.Version(), w.witnessReport(h))
 				w.renew(Renewal{Host: h.ID})
 			}

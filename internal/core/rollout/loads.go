@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -17,9 +16,6 @@ type load struct {
 	began  time.Time
 	shed   bool
 }
-
-// awaited reports whether the tenant's grants still wait for the load.
-func (l load) awaited(now time.Time) bool { return l.shed || now.Sub(l.began) < timing.Lease }
 
 func (v *View) load(tenant id.Tenant) int {
 	if i, found := slices.BinarySearchFunc(v.loading, tenant, func(l load, t id.Tenant) int { return cmp.Compare(l.tenant, t) }); found {
@@ -74,31 +70,31 @@ func (ls loads) index(s slot, views []View) {
 	}
 }
 
-// StillLoads reports whether a host's latest session has been loading a tenant for some time, and grants still wait for that.
+// StillLoads reports whether a host's latest session has been loading a tenant for some time, and grants wait for that.
 func (t *Tracker) StillLoads(now time.Time, s int32, after time.Duration) bool {
 	if c := &t.contacts[s]; c.plain || c.token == 0 {
 		return false
 	}
 	return slices.ContainsFunc(t.Latest(s).loading, func(l load) bool {
-		return now.Sub(l.began) >= after && l.awaited(now)
+		return now.Sub(l.began) >= after && (l.shed || t.restores(l.tenant))
 	})
 }
 
+// restores reports whether the latest restore has yet to be confirmed for a tenant.
+func (t *Tracker) restores(tenant id.Tenant) bool {
+	w := t.ledger.published.rolling.Get(tenant)
+	return w != nil && w.find(t.ledger.RestoredAt()) != nil
+}
+
 // loaders yields the hosts that hold a grant's barrier because they are loading the tenant, or cannot say which they are.
-// None does for longer than a dead host could: it starts none of the tenant's VMs meanwhile, so it denies nothing that is granted.
+// A tenant that is new to a host holds none: the host starts none of its VMs meanwhile, so it denies nothing that is granted.
 // But the VMs of a tenant that it has shed are running, as are those that it kept off the network through a restore's hold. Those loads are awaited to the end.
-func (t *Tracker) loaders(now time.Time, of id.Tenant, w *window, version id.Version) iter.Seq[slot] {
-	restoring := w.find(t.ledger.RestoredAt()) != nil
+func (t *Tracker) loaders(of id.Tenant, version id.Version) iter.Seq[slot] {
 	return func(yield func(slot) bool) {
-		fresh := t.Age(now, version) < timing.Lease // a slow host may have said only just now that it is loading
 		for _, tenant := range [...]id.Tenant{of, id.Fleet} {
 			holds := func(v View) bool {
 				i := v.load(tenant)
-				if i < 0 {
-					return false
-				}
-				l := v.loading[i]
-				return l.shed || (v.Leased || v.ID.Joined() < version) && (restoring || fresh && l.awaited(now))
+				return i >= 0 && (v.loading[i].shed || (v.Leased || v.ID.Joined() < version) && t.restores(of))
 			}
 			for s := range t.loads.hosts[tenant] {
 				if t.hosts[s].hadTenant(of, version) && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {

@@ -98,7 +98,7 @@ func (p *Planner) Refused(now time.Time) { p.repeatAt = cmp.Or(p.repeatAt, now.A
 // look reports whether the advance should be proposed.
 func (v *watch) look(now time.Time, t *Tracker, w *window) bool {
 	was, first := v.Advance, &w.pending[0]
-	v.revoker, v.opener = v.clear(t, w), v.open(now, t, w)
+	v.revoker, v.opener = v.clear(t, w), v.open(t, w)
 	moves := v.Cleared > w.floor || first.FloorAt != 0 && v.Opened >= first.FloorAt
 	news := v.Advance != was || !v.proposed
 	v.seenAt, v.proposed = now, moves
@@ -122,7 +122,7 @@ func (v *watch) clear(t *Tracker, w *window) blocker {
 
 // open moves Opened over the floors that have reached their grants' hosts, and returns what holds the next.
 // Grants are confirmed in order, since a later one may concern no host only because an earlier one allows the same.
-func (v *watch) open(now time.Time, t *Tracker, w *window) blocker {
+func (v *watch) open(t *Tracker, w *window) blocker {
 	for i := 0; i < len(w.pending) && w.pending[i].Version <= w.floor; i++ {
 		p := &w.pending[i]
 		if p.FloorAt <= v.Opened {
@@ -131,7 +131,7 @@ func (v *watch) open(now time.Time, t *Tracker, w *window) blocker {
 		if b := v.blocker(t, w, p, p.FloorAt, v.opener.index); b != noBlocker {
 			return b
 		}
-		for range t.loaders(now, v.Tenant, w, p.FloorAt) {
+		for range t.loaders(v.Tenant, p.FloorAt) {
 			return blocker{}
 		}
 		// One command's floor can pass several grants.

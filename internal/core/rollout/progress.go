@@ -101,7 +101,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	needed, furthest := max(v, p.FloorAt), make([]slot, 0, MaxWaiting+1)
 	var loaders []slot
 	if p.Effect.Grants {
-		loaders = slices.Sorted(t.loaders(now, tenant, w, needed))
+		loaders = slices.Sorted(t.loaders(tenant, needed))
 	}
 	for _, s := range members {
 		holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && (min(w.before, t.gained[s]) < needed || t.hosts[s].hadTenant(tenant, needed))

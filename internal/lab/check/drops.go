@@ -19,7 +19,7 @@ func (w *firewall) checkDrop(f *flight) {
 	if w.outlivesSecond(f, receiver.vm) || w.outlivesSecond(f, f.From) {
 		return
 	}
-	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.anyUnhealthy(w.hostsOf(receiver, f, f), f) || w.loadHindered(f) || w.shedFor(f) {
+	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.anyUnhealthy(w.hostsOf(receiver, f, f), f) || w.awaitsLoad(f) || w.shedFor(f) {
 		if f.ended(record.DroppedAtSource) || f.ended(record.DroppedAtDestination) {
 			w.probes.DeniedAtFaultyHosts++
 		}
@@ -40,13 +40,17 @@ func (w *firewall) checkDrop(f *flight) {
 	w.report(NoNeedlessDrop, w.id, f.At, "%s: both hosts were healthy, and every version around it allows it", w.describeFlight(f))
 }
 
-// loadHindered reports whether the packet met a host that a fault, its own or a controller's, has kept from loading the tenant.
-// Grants stop waiting for such a host, as for a dead one.
-func (w *firewall) loadHindered(f *flight) bool {
-	return f.fate != nil && f.fate.Loading && (w.hosts.disturbed.touch(f.fate.Host, f.start, f.end) ||
+// awaitsLoad reports whether the packet met a host that had yet to load the tenant, and so to start the VM, and was not late with that.
+// With no fault, its own or a controller's, it has as long as a change has to be confirmed.
+func (w *firewall) awaitsLoad(f *flight) bool {
+	if f.fate == nil || !f.fate.Loading {
+		return false
+	}
+	timing := w.rec.Timing
+	return f.start.Sub(f.fate.Placed) <= timing.Slack+trips*timing.RoundTrip || w.hosts.disturbed.touch(f.fate.Host, f.start, f.end) ||
 		slices.ContainsFunc(w.rec.Faults, func(x record.Fault) bool {
-			return x.Control && x.From <= f.end && f.start <= x.To.Add(w.rec.Timing.Lease)
-		}))
+			return x.Control && x.From <= f.end && f.start <= x.To.Add(timing.Lease)
+		})
 }
 
 // mustAllow reports whether every version that a host may enforce during the flight allows the flow.

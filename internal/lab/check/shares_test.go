@@ -98,16 +98,21 @@ func TestOnlyAStallBeforeAFaultCarriesAChangeIntoIt(t *testing.T) {
 	}
 }
 
-func TestADropAtALoadingHostNeedsAFault(t *testing.T) {
-	dropped := func(s *script) {
-		_, fate := s.packet(20*sec, 20*sec, 80, dropFar)
-		fate.Loading = true
+func TestALongLoadsDropsNeedAFault(t *testing.T) {
+	placedAt := func(at int) func(*script) {
+		return func(s *script) {
+			_, fate := s.packet(20*sec, 20*sec, 80, dropFar)
+			fate.Loading, fate.Placed = true, ms(at)
+		}
 	}
+	dropped := placedAt(0)
 	under := func(f record.Fault) func(*script) {
 		return func(s *script) { s.Faults = append(s.Faults, f); dropped(s) }
 	}
 	timed(t, []story{
 		{"none", NoNeedlessDrop, "", dropped},
+		{"none, for a VM that has just come", "", "", placedAt(20*sec - 100)},
+		{"none, for one that came a second ago", NoNeedlessDrop, "", placedAt(19 * sec)},
 		{"its own", "", "", under(record.Fault{Kind: "slow-loads", Hosts: []record.Host{2}, From: ms(10 * sec), To: ms(30 * sec)})},
 		{"its peer's", NoNeedlessDrop, "", under(record.Fault{Kind: "slow-loads", Hosts: []record.Host{1}, From: ms(10 * sec), To: ms(30 * sec)})},
 		{"a controller's", "", "", under(record.Fault{Kind: "kill", Control: true, From: ms(10 * sec), To: ms(19 * sec)})},

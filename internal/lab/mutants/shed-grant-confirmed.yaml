@@ -1,4 +1,4 @@
-about: A grant waits for a shed tenant only as long as for one that is new to the host.
+about: A grant waits no more for a shed tenant than for one that is new to the host.
 tests:
   - package: internal/lab/sim
     run: TestAGrantWaitsUntilItsShedTenantIsLoadedAgain
@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/rollout/loads.go
     old: |
-      return l.shed || (v.Leased
+      (v.loading[i].shed || (v.Leased
     new: |
-      return (v.Leased
+      ((v.Leased

@@ -130,6 +130,7 @@ type Fate struct {
 	Verdict Verdict
 	// Reason is the filter's own code for a drop. It is only quoted in reports.
 	Reason uint8
-	// Loading says that the host dropped it because it had yet to load the tenant, and so to start the VM.
+	// Loading says that the host dropped it because it had yet to load the tenant, and so to start the VM. Placed is when that VM was given to it.
 	Loading bool
+	Placed  Time
 }

@@ -144,9 +144,12 @@ func (m *machine) observe(d userspace.Drop) {
 			m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
 			return
 		}
-		if m.loading(sent.From) || m.loading(sent.To) {
-			m.fate(d.Packet, d.VM, record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason), Loading: true})
-			return
+		for _, end := range [...]record.VM{sent.From, sent.To} {
+			if m.loading(end) {
+				placed := m.w.truth.loggedAt[m.w.truth.FindVM(id.VM(end)).Placed]
+				m.fate(d.Packet, d.VM, record.Fate{Verdict: record.DroppedAtSource, Reason: uint8(d.Reason), Loading: true, Placed: placed})
+				return
+			}
 		}
 	}
 	m.dropped(d)

@@ -292,12 +292,11 @@ func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
 		h.loadTime = 20 * time.Second
 		w.lasting(25*time.Second, w.begin(slowLoads, false, h), func() { h.loadTime = 0 })
 		w.bring(tenant, h)
-		w.pass(4500 * time.Millisecond)
-		if len(w.truth.unconfirmed) == 0 {
-			w.fail(Progress, "a VM's move was confirmed in under 4.5 s, while its host was loading")
-		}
 		w.expectConfirmed(time.Second)
-		w.pass(10 * time.Second)
+		w.pass(15 * time.Second)
+		if slices.ContainsFunc(h.guests, func(g *guest) bool { return g.Tenant == tenant.id }) {
+			w.fail(RunningIsLoaded, "%s has started a VM whose tenant it lacks", h.name)
+		}
 		w.expectNoFence()
 	})
 }

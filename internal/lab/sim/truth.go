@@ -28,6 +28,7 @@ type truth struct {
 	*state.Live
 	log      [][]byte
 	results  []fingerprint.Sum // the running hash after each command
+	loggedAt map[id.Version]record.Time
 	operator model.TokenID
 	waiting  map[uint64]func(model.Result) // by the request's nonce
 	// unconfirmed holds places in the record's Changes.
@@ -92,8 +93,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	t.results = append(t.results, t.Results())
 	t.recordDirectory()
 	if t.passed == nil {
-		t.passed = map[rollout.Mark]bool{}
+		t.passed, t.loggedAt = map[rollout.Mark]bool{}, map[id.Version]record.Time{}
 	}
+	t.loggedAt[t.Ledger().Version()] = w.now
 	for _, mark := range result.Outcome.Enforced {
 		t.passed[mark] = t.Enforced(mark.Tenant, mark.Version)
 	}
