@@ -14,6 +14,9 @@ import (
 // further writes of that kind would be refused too. To refuse one costs a quarter of what it costs to serve it.
 const HoldHeader = "Palisade-Hold-Ms"
 
+// HoldAllHeader says that the hold covers the tenant's writes of every kind.
+const HoldAllHeader = "Palisade-Hold-All"
+
 // holds are the refusals that still stand. A write that one covers is not sent.
 type holds struct {
 	mu      sync.Mutex
@@ -62,7 +65,15 @@ func (h *holds) note(r *call, authorization []string, header http.Header, refusa
 		maps.DeleteFunc(h.current, func(_ holdKey, old hold) bool { return now.After(old.until) })
 		h.sweptAt = now
 	}
-	h.current[key] = hold{*refusal, now.Add(min(time.Duration(ms)*time.Millisecond, refusal.RetryAfter))}
+	held := hold{*refusal, now.Add(min(time.Duration(ms)*time.Millisecond, refusal.RetryAfter))}
+	h.current[key] = held
+	if header.Get(HoldAllHeader) != "" {
+		for _, key.revokes = range [...]bool{false, true} {
+			for _, key.mayGrant = range [...]bool{false, true} {
+				h.current[key] = held
+			}
+		}
+	}
 }
 
 // find returns a copy of the refusal that covers a call, or nil.

@@ -71,3 +71,24 @@ func TestAHoldKeepsBackNoOtherTokensWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestAHoldCanCoverEveryKindButAQuarantine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sent := 0
+		tenant, _ := connect(t, client.Config{NoRetryOverloaded: true}, func(w http.ResponseWriter, r *http.Request) {
+			sent++
+			w.Header().Set("Retry-After", "1")
+			w.Header().Set(client.HoldHeader, "200")
+			w.Header().Set(client.HoldAllHeader, "true")
+			answering(http.StatusTooManyRequests, client.Error{Code: client.CodeOverloaded})(w, r)
+		})
+		for _, edit := range []client.Edit{{StartVM: "a"}, {MoveVM: &client.MoveVM{}}, {DeleteVM: "a"}, {Quarantine: &client.AddQuarantine{}}} {
+			if _, err := tenant.Change(t.Context(), []client.Edit{edit}); client.CodeOf(err) != client.CodeOverloaded {
+				t.Errorf("%+v got %v", edit, err)
+			}
+		}
+		if sent != 2 {
+			t.Errorf("%d were sent, and not only the first and the quarantine", sent)
+		}
+	})
+}

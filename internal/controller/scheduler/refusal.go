@@ -3,6 +3,7 @@ package scheduler
 import (
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -10,25 +11,41 @@ import (
 // smallBacklog is gone after a few quick commits, however slow the last ones were.
 const smallBacklog = 8 * restWindow
 
-// Shuts reports whether Submit would find any write of a token Overloaded, so that the caller need not decode this one.
-func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) bool {
-	s.wake(now)
-	shut := s.logRefuses(now, &Request{Tenant: tenant, Token: token, Class: Revocation}) &&
-		s.logRefuses(now, &Request{Tenant: tenant, Token: token}) && !s.betterElsewhere(now)
-	if shut {
-		s.stats.Refused++
-		s.usage.add(tenant, use{asked: logCost(1, 0)})
-	}
-	return shut
+// A Hold follows a refusal. It says for how long even a small write of that token would be refused too: about until
+// the tenant's next turn. A client that keeps to that spares the processors which accepted writes need.
+type Hold struct {
+	For time.Duration
+	// All says that it covers every class, and not only the refused write's.
+	All bool
 }
 
-// Hold follows a refusal. It returns for how long even a small write of that token and class would be refused too:
-// about until the tenant's next turn. A client that keeps to that spares the processors which accepted writes need.
-func (s *Scheduler) Hold(now time.Time, r *Request) time.Duration {
-	if !s.logRefuses(now, &Request{Tenant: r.Tenant, Token: r.Token, Class: r.Class}) {
-		return 0
+// Shuts reports whether Submit would find any write of a token Overloaded, so that the caller need not decode this one.
+func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) (Hold, bool) {
+	s.wake(now)
+	hold := s.Hold(now, &Request{Tenant: tenant, Token: token})
+	if !hold.All || s.betterElsewhere(now) {
+		return Hold{}, false
 	}
-	return min(timing.Turn*requestCost/time.Duration(max(part(s.usage.tenants[r.Tenant].served, timing.Turn), 1)), timing.Turn/2)
+	s.stats.Refused++
+	s.usage.add(tenant, use{asked: logCost(1, 0)})
+	return hold, true
+}
+
+// Hold returns the hold for a request that was refused. A tenant's next write mostly concerns as many hosts,
+// and so has the same price. One that cost less might fit the tenant's share, but is seldom sent.
+func (s *Scheduler) Hold(now time.Time, r *Request) Hold {
+	small := Request{Tenant: r.Tenant, Token: r.Token, Class: r.Class, Impact: change.Impact{Edits: 1, Hosts: r.Impact.Hosts}}
+	if r.logCost() <= 2*requestCost {
+		small = *r
+	}
+	if !s.logRefuses(now, &small) {
+		return Hold{}
+	}
+	if small.Class = Ordinary; !r.urgent() {
+		small.Class = Revocation
+	}
+	turn := timing.Turn * time.Duration(small.price()) / time.Duration(max(part(s.usage.tenants[r.Tenant].served, timing.Turn), 1))
+	return Hold{min(turn, timing.Turn), s.logRefuses(now, &small)}
 }
 
 // passing reports that a line is the work of a fault, and will go with it.
@@ -109,6 +126,9 @@ func (s *Scheduler) checkWaits(now time.Time) {
 		}
 		if outcome := s.overdue(now, t); outcome != Waiting {
 			s.drop(now, t, outcome)
+			if outcome == Overloaded {
+				t.Hold = s.Hold(now, &t.Request)
+			}
 			s.decided = append(s.decided, t)
 			continue
 		}

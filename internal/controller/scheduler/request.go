@@ -110,6 +110,8 @@ const (
 type Ticket struct {
 	Request
 	Outcome Outcome
+	// Hold goes with Overloaded.
+	Hold Hold
 	// Waiter is the caller's, to find whom to tell of the outcome.
 	Waiter any
 

@@ -25,7 +25,7 @@ var (
 )
 
 // Held is ErrOverloaded, with the time for which the like would be refused too.
-type Held struct{ For time.Duration }
+type Held struct{ scheduler.Hold }
 
 func (Held) Error() string { return ErrOverloaded.Error() }
 func (Held) Unwrap() error { return ErrOverloaded }
@@ -124,6 +124,9 @@ func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Tick
 	if t.Outcome == scheduler.Withdrawn {
 		return nil, ctx.Err()
 	}
+	if t.Outcome == scheduler.Overloaded {
+		return t, Held{t.Hold}
+	}
 	return t, reasons[t.Outcome]
 }
 
@@ -143,11 +146,10 @@ func (q *Queue) Shuts(tenant id.Tenant, token uint64) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	now := time.Now()
-	if !q.scheduler.Shuts(now, tenant, token) {
-		return nil
+	if hold, shut := q.scheduler.Shuts(time.Now(), tenant, token); shut {
+		return Held{hold}
 	}
-	return Held{q.scheduler.Hold(now, &scheduler.Request{Tenant: tenant, Token: token})}
+	return nil
 }
 
 // Applied notes a tenant's change that has just been applied.

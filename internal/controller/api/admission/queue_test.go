@@ -63,20 +63,25 @@ type plant struct {
 
 const peak = 700 // a controller's third of Kestrel's changes a second
 
+func newPlant(t *testing.T, logRate int) *plant {
+	p := &plant{
+		perCommand:  time.Second / time.Duration(logRate),
+		perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)), logFree: time.Now(),
+	}
+	p.Queue = newQueue(scheduler.Config{Processors: 8, Outpaced: p.faulty.Load}, nil)
+	p.run(t)
+	go p.report(t.Context())
+	p.commit.Store(int64(2 * time.Millisecond))
+	p.trip.Store(int64(2 * time.Millisecond))
+	p.write(Request{}, new(tally))
+	time.Sleep(2 * timing.Lease)
+	return p
+}
+
 func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		p := &plant{
-			perCommand:  time.Second / time.Duration(logRate),
-			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)), logFree: time.Now(),
-		}
-		p.Queue = newQueue(scheduler.Config{Processors: 8, Outpaced: p.faulty.Load}, nil)
-		p.run(t)
-		go p.report(t.Context())
-		p.commit.Store(int64(2 * time.Millisecond))
-		p.trip.Store(int64(2 * time.Millisecond))
-		p.write(Request{}, new(tally))
-		time.Sleep(2 * timing.Lease)
+		p := newPlant(t, logRate)
 		play(t, p)
 		time.Sleep(timing.Turn)
 		p.Queue.mu.Lock()
@@ -154,10 +159,15 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 	return wait
 }
 
-func (p *plant) write(r Request, c *tally) {
+// write returns the refusal for overload, if it got one.
+func (p *plant) write(r Request, c *tally) (_ Held, refused bool) {
 	began := time.Now()
-	ticket, err := (*scheduler.Ticket)(nil), ErrOverloaded
-	if r.InDoubt || p.Shuts(r.Tenant, r.Token) == nil {
+	var ticket *scheduler.Ticket
+	var err error
+	if !r.InDoubt {
+		err = p.Shuts(r.Tenant, r.Token)
+	}
+	if err == nil {
 		ticket, err = p.Enter(context.Background(), r.forScheduler())
 	}
 	if err == nil {
@@ -195,6 +205,7 @@ func (p *plant) write(r Request, c *tally) {
 			c.refusedRevocations++
 		}
 	}
+	return errors.AsType[Held](err)
 }
 
 // offer sends requests at an even rate, whatever becomes of them.

@@ -93,6 +93,9 @@ func (s *Server) awaitTurn(ctx context.Context, cmd *apply.Command) (*scheduler.
 func (c *Caller) gotNoTurn(err error) error {
 	if held, _ := errors.AsType[admission.Held](err); held.For > 0 {
 		c.header.Set(client.HoldHeader, strconv.FormatInt(held.For.Milliseconds()+1, 10))
+		if held.All {
+			c.header.Set(client.HoldAllHeader, "true")
+		}
 	}
 	switch {
 	case errors.Is(err, admission.ErrOverloaded):
