@@ -131,7 +131,7 @@ func (a *answer) send(last bool, parts ...[]byte) error {
 		return errAnswerRefused
 	}
 	if stream, ok := a.ResponseWriter.(h2.Ender); ok && last {
-		return stream.End(parts...)
+		return a.end(stream, parts...)
 	}
 	for _, p := range parts {
 		if _, err := a.ResponseWriter.Write(p); err != nil {
@@ -156,12 +156,26 @@ func (a *answer) Allow(d time.Duration) {
 	_ = http.NewResponseController(a.ResponseWriter).SetWriteDeadline(time.Now().Add(d)) // only a test's writer has none
 }
 
-// finish ends a request. HTTP/2 lets a client ask for thousands of small answers and take none, so each is waited for while it is still charged.
+// finish ends a request.
 func (a *answer) finish() {
 	a.Begin()
 	if stream, ok := a.ResponseWriter.(h2.Ender); ok {
-		_ = stream.End() // the client has gone
+		_ = a.end(stream) // the client has gone
 	}
+}
+
+// end waits for the client to have room while the request is still charged, since HTTP/2 lets it ask for thousands of small answers
+// and take none. Even a refusal holds memory meanwhile. A client that takes too few of those loses its connection.
+func (a *answer) end(stream h2.Ender, parts ...[]byte) error {
+	if c := a.caller; c.Charged == 0 {
+		if c.Payer = c.holder(); c.Server.Memory.Overdraw(c.Payer, openCost) {
+			c.Charged = openCost
+		} else if c.intake != nil {
+			_ = c.intake.shared.Close()
+			a.Allow(0)
+		}
+	}
+	return stream.End(parts...)
 }
 
 func Overloaded() *client.Error {

@@ -51,11 +51,16 @@ func NewBudget(total int) *Budget {
 }
 
 // Take reports whether n is within the holder's share. If so, the caller must Return it.
-func (b *Budget) Take(who Holder, n int) bool {
+func (b *Budget) Take(who Holder, n int) bool { return b.take(who, n, b.total) }
+
+// Overdraw is Take with half as much again, for what is too late to refuse.
+func (b *Budget) Overdraw(who Holder, n int) bool { return b.take(who, n, b.total+b.total/2) }
+
+func (b *Budget) take(who Holder, n, total int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	tenant, token := b.tenants[who.Tenant]+n, b.tokens[who]+n
-	if token > b.total-(b.used+n)-tenant {
+	if token > total-(b.used+n)-tenant {
 		return false
 	}
 	b.used, b.tenants[who.Tenant], b.tokens[who] = b.used+n, tenant, token
