@@ -46,7 +46,7 @@ type Conn struct {
 	receive func(fd uintptr) bool
 	buffer  []byte
 	n       int
-	err     error
+	err     syscall.Errno
 	control struct {
 		header unix.Cmsghdr
 		stamp  unix.Timespec
@@ -71,7 +71,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case c.err != nil:
+	case c.err != 0:
 		return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError("recvmsg", c.err)}
 	case c.n == 0:
 		return 0, io.EOF
@@ -80,18 +80,21 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) recvmsg(fd uintptr) (done bool) {
-	control, stamped := unsafe.Slice((*byte)(unsafe.Pointer(&c.control)), unsafe.Sizeof(c.control)), 0
-	for c.err = unix.EINTR; c.err == unix.EINTR; { //nolint:errorlint // it is a bare errno
-		c.n, stamped, _, _, c.err = unix.Recvmsg(int(fd), c.buffer, control, 0)
-	}
+	data := unix.Iovec{Base: &c.buffer[0]}
+	data.SetLen(len(c.buffer))
+	message := unix.Msghdr{Iov: &data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&c.control))}
+	message.SetControllen(int(unsafe.Sizeof(c.control)))
+	// The socket never blocks. unix.Recvmsg would allocate an address, and tell the scheduler, which may then wake another thread.
+	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
+	c.n, c.err = int(n), errno
 	now := time.Now()
 	at := now.Sub(c.began)
-	if c.err == unix.EAGAIN { //nolint:errorlint // likewise
+	if errno == unix.EAGAIN {
 		c.emptied = at
 		return false
 	}
 	arrived := at
-	if stamped == len(control) {
+	if errno == 0 && uintptr(message.Controllen) == unsafe.Sizeof(c.control) {
 		// The stamp is the time of day, which can step.
 		arrived = min(max(at-time.Duration(now.UnixNano()-c.control.stamp.Nano()), c.emptied), at)
 	}

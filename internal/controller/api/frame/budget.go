@@ -56,11 +56,7 @@ func (c *Caller) pay(cost time.Duration) error {
 	if c.paid {
 		return nil
 	}
-	late := c.Unread
-	if c.kind == meter.Read {
-		late += c.Server.waitForRead()
-	}
-	err := c.heed(c.Server.meter.Admit(time.Now(), c.payer(), cost, late))
+	err := c.heed(c.Server.meter.Admit(time.Now(), c.payer(), cost, c.Unread))
 	c.paid = err == nil
 	return err
 }

@@ -1,9 +1,9 @@
 package frame
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -73,8 +73,8 @@ type intakeConn struct {
 	extra   int          // bytes for its next turn
 }
 
-func intakeOf(r *http.Request) *intakeConn {
-	if conn, ok := r.Context().Value(connKey{}).(*tls.Conn); ok {
+func intakeIn(ctx context.Context) *intakeConn {
+	if conn, ok := ctx.Value(connKey{}).(*tls.Conn); ok {
 		accepted, _ := conn.NetConn().(*intakeConn)
 		return accepted
 	}

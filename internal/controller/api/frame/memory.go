@@ -179,5 +179,8 @@ func (a *answer) end(stream h2.Ender, parts ...[]byte) error {
 }
 
 func Overloaded() *client.Error {
-	return Fail(client.CodeOverloaded, "", "the controller has more of your requests than it can serve, and did not act on this one: send fewer, and retry in a second")
+	return &client.Error{
+		Status: http.StatusTooManyRequests, Code: client.CodeOverloaded,
+		Message: "the controller has more of your requests than it can serve, and did not act on this one: send fewer, and retry in a second",
+	}
 }

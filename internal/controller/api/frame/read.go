@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -25,11 +24,6 @@ const (
 
 // readTurns leaves processors free for the log, whose goroutines would otherwise wait behind all the reads that one answer of the leader wakes.
 func readTurns(processors int) int { return min(max(processors/2, 2)+1, mostReadTurns) }
-
-// waitForRead is about how long the plain reads that wait for a turn will take.
-func (s *Server) waitForRead() time.Duration {
-	return time.Duration(s.Reads.Waiting()) * meter.Request / time.Duration(s.processors)
-}
 
 // Turns returns the turns that plain reads take, and those of dearer work, so that a test can tell which a request needs.
 func (s *Server) Turns() (common *share.Turns, others []*share.Turns) {

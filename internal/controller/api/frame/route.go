@@ -140,7 +140,7 @@ func reads(o *huma.Operation) bool {
 // serve is the one way to the mux, so that every answer is charged for and has a deadline.
 func (s *Server) serve(pattern string, handle func(*Caller) error) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		c := &Caller{Server: s, Request: r, header: w.Header(), Began: time.Now(), intake: intakeOf(r)}
+		c := &Caller{Server: s, Request: r, header: w.Header(), Began: time.Now(), intake: intakeIn(r.Context())}
 		c.Unread = c.intake.unread(c.Began)
 		c.Answer = answer{ResponseWriter: w, caller: c, status: http.StatusOK}
 		defer c.refund()

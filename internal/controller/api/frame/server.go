@@ -162,7 +162,7 @@ func New(backend Backend, opts Options) *Server {
 		hostsAsked: share.NewBudget(hostsAsked),
 		unattended: share.NewBudget(unattendedChanges),
 	}
-	s.meter = meter.New(meter.Config{Processors: processors, RunQueue: s.Writes.RunQueue, Backlog: s.Writes.Backlog})
+	s.meter = meter.New(meter.Config{Processors: processors, RunQueue: s.Writes.RunQueue, Reads: s.Reads.Delay, Backlog: s.Writes.Backlog})
 	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
 	s.rollouts.start(backend.Peek)
 	s.vigil.read = s.ReadFresh

@@ -36,6 +36,7 @@ type conn struct {
 	secured  tls.ConnectionState
 	remote   string
 	handlers *crew
+	screener Screener // or nil
 
 	// mu guards the rest, and the streams. It is never held over I/O.
 	mu      sync.Mutex
@@ -61,6 +62,7 @@ func newConn(ctx context.Context, server *http.Server, socket *tls.Conn, handler
 		ctx: context.WithoutCancel(ctx), server: server, socket: socket, secured: socket.ConnectionState(), remote: socket.RemoteAddr().String(), handlers: handlers,
 		streams: map[uint32]*stream{}, sendWindow: firstWindow, streamWindow: firstWindow,
 	}
+	c.screener, _ = server.Handler.(Screener)
 	c.mu.Lock()
 	defer c.unlock()
 	c.out = http2.NewFramer(&c.outbox, nil)
@@ -110,11 +112,15 @@ var errNotReading = errors.New("the client asks for acknowledgements, and reads 
 
 // take acts on the result of reading a frame. It returns the stream that the frame has opened, if any, or what ends the connection.
 func (c *conn) take(frame http2.Frame, err error) (opened *stream, _ error) {
+	var screened *Refusal
+	if err == nil {
+		screened = c.screen(frame)
+	}
 	c.mu.Lock()
 	defer c.unlock()
 	c.silent = 0
 	if err == nil {
-		opened, err = c.process(frame)
+		opened, err = c.process(frame, screened)
 	}
 	if refusal, ok := errors.AsType[http2.StreamError](err); ok {
 		c.lastSeen, err = max(c.lastSeen, refusal.StreamID), nil
@@ -126,14 +132,14 @@ func (c *conn) take(frame http2.Frame, err error) (opened *stream, _ error) {
 	return opened, err
 }
 
-func (c *conn) process(frame http2.Frame) (opened *stream, _ error) {
+func (c *conn) process(frame http2.Frame, screened *Refusal) (opened *stream, _ error) {
 	number := frame.Header().StreamID
 	switch f := frame.(type) {
 	case *http2.PriorityFrame, *http2.UnknownFrame:
 		return nil, nil
 	case *http2.MetaHeadersFrame:
 		if number > c.lastSeen && number%2 == 1 {
-			return c.open(f)
+			return c.open(f, screened)
 		}
 	}
 	switch {
@@ -233,11 +239,14 @@ func (c *conn) settle(f *http2.SettingsFrame) error {
 	return c.out.WriteSettingsAck()
 }
 
-func (c *conn) open(f *http2.MetaHeadersFrame) (*stream, error) {
+func (c *conn) open(f *http2.MetaHeadersFrame, screened *Refusal) (*stream, error) {
 	c.lastSeen = f.StreamID
 	// A reset stream's handler takes a while to end. Without a bound on those, a client could start any number.
 	if most := c.server.HTTP2.MaxConcurrentStreams; c.draining || len(c.streams) >= most || c.running >= 2*most {
 		return nil, http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeRefusedStream}
+	}
+	if screened != nil && c.refuse(f, screened) {
+		return nil, nil
 	}
 	s, err := newStream(c, f)
 	if err != nil {

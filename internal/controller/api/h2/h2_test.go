@@ -34,6 +34,8 @@ func routes(w http.ResponseWriter, r *http.Request) {
 	case "/abort":
 		_, _ = w.Write(make([]byte, mostHeld+1))
 		panic(http.ErrAbortHandler)
+	case "/refused":
+		w.WriteHeader(http.StatusConflict)
 	case "/parts":
 		_, _ = w.Write(make([]byte, 1))
 		_ = w.(Ender).End(make([]byte, 20000), nil, make([]byte, 3), nil)
@@ -79,14 +81,17 @@ func TestFramesGetTheirAnswers(t *testing.T) {
 		send func(*peer)
 		want string
 	}{
-		"a small answer": {func(p *peer) { p.ask(1, "GET", "/10") }, "1 200, 1 DATA 10 end"},
-		"a large answer": {func(p *peer) { p.ask(1, "GET", "/20000") }, "1 200, 1 DATA 16384, 1 DATA 3616, 1 DATA 0 end"},
-		"last parts":     {func(p *peer) { p.ask(1, "GET", "/parts") }, "1 200, 1 DATA 1, 1 DATA 16384, 1 DATA 3616, 1 DATA 3 end"},
-		"HEAD":           {func(p *peer) { p.ask(1, "HEAD", "/10") }, "1 200 end"},
-		"a panic":        {func(p *peer) { p.ask(1, "GET", "/abort") }, "1 200, 1 DATA 4097, 1 INTERNAL_ERROR"},
-		"an unread body": {func(p *peer) { p.ask(1, "POST", "/0", "expect", "100-continue") }, "1 200 end, 1 NO_ERROR"},
-		"a wanted body":  {func(p *peer) { p.ask(1, "POST", "/read", "expect", "100-Continue") }, "1 100"},
-		"a ping":         {func(p *peer) { _ = p.WritePing(false, [8]byte{}) }, "PING"},
+		"a small answer":  {func(p *peer) { p.ask(1, "GET", "/10") }, "1 200, 1 DATA 10 end"},
+		"a large answer":  {func(p *peer) { p.ask(1, "GET", "/20000") }, "1 200, 1 DATA 16384, 1 DATA 3616, 1 DATA 0 end"},
+		"last parts":      {func(p *peer) { p.ask(1, "GET", "/parts") }, "1 200, 1 DATA 1, 1 DATA 16384, 1 DATA 3616, 1 DATA 3 end"},
+		"a refusal":       {func(p *peer) { p.ask(1, "GET", "/refused") }, "1 429, 1 DATA 7 end"},
+		"a refused body":  {func(p *peer) { p.ask(1, "POST", "/refused"); p.upload(1, 1) }, "1 429, 1 DATA 7 end, 1 NO_ERROR"},
+		"no room for one": {func(p *peer) { p.setWindow(6); p.ask(1, "GET", "/refused") }, "SETTINGS, 1 409 end"},
+		"HEAD":            {func(p *peer) { p.ask(1, "HEAD", "/10") }, "1 200 end"},
+		"a panic":         {func(p *peer) { p.ask(1, "GET", "/abort") }, "1 200, 1 DATA 4097, 1 INTERNAL_ERROR"},
+		"an unread body":  {func(p *peer) { p.ask(1, "POST", "/0", "expect", "100-continue") }, "1 200 end, 1 NO_ERROR"},
+		"a wanted body":   {func(p *peer) { p.ask(1, "POST", "/read", "expect", "100-Continue") }, "1 100"},
+		"a ping":          {func(p *peer) { _ = p.WritePing(false, [8]byte{}) }, "PING"},
 		"long headers": {func(p *peer) {
 			p.ask(1, "GET", "/0", "a", strings.Repeat("a", 60<<10), "b", strings.Repeat("a", 5<<10))
 		}, "1 431, 1 DATA 36 end"},

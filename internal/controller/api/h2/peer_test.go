@@ -49,11 +49,21 @@ func (l pipes) Close() error {
 	return nil
 }
 
+// screening refuses a request for /refused.
+type screening struct{ http.HandlerFunc }
+
+func (screening) Screen(_ context.Context, request Head) *Refusal {
+	if request.Field(":path") != "/refused" {
+		return nil
+	}
+	return &Refusal{Status: http.StatusTooManyRequests, Body: make([]byte, 7)}
+}
+
 func newServer(ctx context.Context, handler http.HandlerFunc) *http.Server {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	certificate := must(x509.CreateCertificate(strings.NewReader(strings.Repeat("1", 64)), &x509.Certificate{}, &x509.Certificate{}, key.Public(), key))
 	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		Handler: screening{handler}, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: mostStreams, SendPingTimeout: 40 * time.Second, PingTimeout: 10 * time.Second, WriteByteTimeout: 20 * time.Second},
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, SessionTicketsDisabled: true},
 		ErrorLog:  log.New(io.Discard, "", 0), BaseContext: func(net.Listener) context.Context { return ctx },

@@ -30,7 +30,8 @@ type governor struct {
 	spent, unread         time.Duration
 	served, refused, shed int
 
-	age time.Duration // for how long requests lay unread, on average, at the last review
+	// age is how late requests were at the last review: for how long they lay unread, on average, and for how long they then queued.
+	age, queued time.Duration
 	// usual is the cores that requests took while they were prompt.
 	usual float64
 	// late is the time since they were, and growing is the time over which their age has grown.
@@ -50,20 +51,25 @@ type governor struct {
 
 // A stretch is some reviews in a row.
 type stretch struct {
-	reviews             int
-	passed, spent, aged time.Duration
+	reviews int
+	// aged is by how much the age grew, and queued is the part of that which is the queue's.
+	passed, spent, aged, queued time.Duration
 }
 
 func (s *stretch) add(more stretch) {
-	*s = stretch{s.reviews + more.reviews, s.passed + more.passed, s.spent + more.spent, s.aged + more.aged}
+	*s = stretch{s.reviews + more.reviews, s.passed + more.passed, s.spent + more.spent, s.aged + more.aged, s.queued + more.queued}
 }
 
-// work is the cores that requests took.
-func (s *stretch) work() float64 { return float64(s.spent) / float64(s.passed) }
+// arriving is the time within which the requests that were read had arrived, and serving is the time that they take.
+func (s *stretch) arriving() time.Duration { return s.passed - (s.aged - s.queued) }
+func (s *stretch) serving() time.Duration  { return max(s.passed+s.queued, s.passed/2) }
 
-// excess is how many times as fast requests arrived as they were read.
+// work is the cores that requests took.
+func (s *stretch) work() float64 { return float64(s.spent) / float64(s.serving()) }
+
+// excess is how many times as fast requests arrived as they were served.
 func (s *stretch) excess() float64 {
-	return float64(s.passed) / float64(max(s.passed-s.aged, s.passed/16))
+	return float64(s.serving()) / float64(max(s.arriving(), s.passed/16))
 }
 
 type given struct {
@@ -96,9 +102,10 @@ func (g *governor) budget() float64 {
 }
 
 // review ends a period, and reports whether an overload has begun.
-func (g *governor) review(now time.Time, passed time.Duration) (overload bool) {
-	age := g.unread / time.Duration(max(g.served+g.refused, 1))
-	last := stretch{1, passed, g.spent, age - g.age}
+func (g *governor) review(now time.Time, passed, queued time.Duration) (overload bool) {
+	age := g.unread/time.Duration(max(g.served+g.refused, 1)) + queued
+	last := stretch{1, passed, g.spent, age - g.age, queued - g.queued}
+	g.queued = queued
 	asked := float64(g.served+g.shed+1) / float64(g.served+1)
 	g.age, g.spent, g.unread, g.served, g.refused, g.shed = age, 0, 0, 0, 0, 0
 	if g.fair > 0 {
@@ -112,13 +119,13 @@ func (g *governor) review(now time.Time, passed time.Duration) (overload bool) {
 	}
 	g.late.add(last)
 	// The last period may end with the first requests after a burst, so it cannot show that there was none.
-	lasting := g.growing.passed-g.growing.aged > burst
+	lasting := g.growing.arriving() > burst
 	// The first period began before the requests came, and one that is far longer than a review's is a stall.
 	if g.growing.add(last); g.late.reviews == 1 || g.growing.aged < 0 || passed > timing.Turn/4 {
 		g.growing = stretch{}
 	}
 	// If clients ask for no more than they did, a fault has taken the time, and it will pass.
-	steady := g.late.passed < timing.Recovery && float64(g.late.spent) < 1.25*g.usual*float64(g.late.passed-g.late.aged+reviewGap)
+	steady := g.late.passed < timing.Recovery && float64(g.late.spent) < 1.25*g.usual*float64(g.late.arriving()+reviewGap)
 	return age >= tooLong && g.growing.reviews >= growingReviews && last.aged > 0 && lasting && g.growing.work() >= leastWork && !steady
 }
 
@@ -142,8 +149,10 @@ func (g *governor) begin(now time.Time, uses []float64) {
 	g.give(now)
 }
 
+func (g *governor) equalPart() float64 { return g.capacity / float64(max(g.active, g.counted, 1)) }
+
 func (g *governor) give(now time.Time) {
-	g.fair = max(g.fair, g.capacity/float64(max(g.active, g.counted, 1))) // an equal part is never too much
+	g.fair = max(g.fair, g.equalPart()) // an equal part is never too much
 	g.given = append(g.given, given{now, g.fair * max(1-float64(g.age-standing)/float64(drain+g.age), 0.4)})
 }
 

@@ -6,6 +6,7 @@ package meter
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
@@ -28,7 +29,7 @@ const (
 	// heeded is how long a pace takes to reach a client, and to slow what arrives from it.
 	heeded     = timing.Retry / 2
 	longestGap = 2 * memory
-	// In an overload, ever lighter tenants are refused as requests lie unread for from shedFrom to shedAll. One that has been quiet never is.
+	// In an overload, ever lighter tenants are refused as the delay grows from shedFrom to shedAll. One that is quiet, or has half an equal part, never is.
 	shedFrom, shedAll = 3 * standing / 2, 7 * standing / 2
 	quiet             = float64(Request/4) / float64(memory)
 	// mostRefused requests for each that is served take about as long as that one does.
@@ -47,6 +48,8 @@ type Config struct {
 	Processors int
 	// RunQueue is how long input has lately waited for a processor.
 	RunQueue func() time.Duration
+	// Reads, if set, is how long the reads that have been admitted will take.
+	Reads func() time.Duration
 	// Backlog reports that writes have piled up in an outage, which is no overload.
 	Backlog func() bool
 }
@@ -89,8 +92,9 @@ type writer struct {
 
 type lane struct {
 	governor
-	tenants recent[id.Tenant, account]
-	tokens  recent[share.Holder, account]
+	overloaded atomic.Bool
+	tenants    recent[id.Tenant, account]
+	tokens     recent[share.Holder, account]
 }
 
 // account has sums that fade. light is the part of a tenant's use that its quiet tokens made while it was over its budget.
@@ -120,7 +124,7 @@ type Verdict struct {
 	Gap time.Duration
 }
 
-// Admit charges for a request that is late by some time, as if it had lain unread for so long, unless its payer has used up its budget.
+// Admit charges for a request that has lain unread for some time, unless its payer has used up its budget.
 func (m *Meter) Admit(now time.Time, p Payer, cost, unread time.Duration) Verdict {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -130,6 +134,21 @@ func (m *Meter) Admit(now time.Time, p Payer, cost, unread time.Duration) Verdic
 		m.charge(now, p, cost, 1)
 	}
 	l.noteRead(now, unread, v.Refused, &l.tenants.get(p.Tenant).counted)
+	return v
+}
+
+// Overloaded reports, with no lock, whether requests of a kind come faster than they are served.
+func (m *Meter) Overloaded(k Kind) bool { return m.lanes[k].overloaded.Load() }
+
+// Screen is Admit for a request that will be put to Admit unless it is refused now.
+func (m *Meter) Screen(now time.Time, p Payer, unread time.Duration) Verdict {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.review(now)
+	v, l := m.judge(now, p, 0, unread), &m.lanes[p.Kind]
+	if v.Refused {
+		l.noteRead(now, unread, true, &l.tenants.get(p.Tenant).counted)
+	}
 	return v
 }
 
@@ -219,17 +238,27 @@ func (m *Meter) judge(now time.Time, p Payer, cost, unread time.Duration) Verdic
 		tenant.light += cores(cost)
 		over = 0
 	}
-	each := (token.use + cores(cost)) / (token.requests + 1)
+	each := (token.use + cores(max(cost, Request))) / (token.requests + 1)
 	gap := time.Duration(each / budget * max(over*over, 1) * float64(memory)) // several clients may each keep to the pace
 	// Clients that heed no pace must not turn all the controller's work into refusals. Their connections are paused for what they waste.
 	mayRefuse := l.refused <= mostRefused*l.served
 	refused := over > 1.2 && (budget < l.budget() || mayRefuse)
 	// A budget takes a while to follow the load, and says little of tenants that send a request a second. This bounds the delay meanwhile.
-	if room := 1 - float64(unread-shedFrom)/float64(shedAll-shedFrom); l.fair > 0 && !refused && mayRefuse && over > 1.2*room && over > 0 && tenant.use > quiet {
-		refused = true
-		l.shed++
+	if l.fair > 0 && !refused && mayRefuse && over > 0 && tenant.use > max(l.equalPart()/2, quiet) {
+		room := 1 - float64(unread+m.queued(p.Kind)-shedFrom)/float64(shedAll-shedFrom)
+		if refused = over > 1.2*room; refused {
+			l.shed++
+		}
 	}
 	return Verdict{Refused: refused, Gap: min(gap, longestGap)}
+}
+
+// queued leaves writes out, since the scheduler bounds their queue.
+func (m *Meter) queued(k Kind) time.Duration {
+	if k != Read || m.cfg.Reads == nil {
+		return 0
+	}
+	return m.cfg.Reads()
 }
 
 // cores is what some work adds to a sum that fades.
@@ -268,9 +297,10 @@ func (m *Meter) review(now time.Time) {
 	}
 	for i := range m.lanes {
 		l := &m.lanes[i]
-		if l.review(now, min(passed, timing.Recovery)) && (Kind(i) == Read || !m.cfg.Backlog()) {
+		if l.review(now, min(passed, timing.Recovery), m.queued(Kind(i))) && (Kind(i) == Read || !m.cfg.Backlog()) {
 			l.divide(now)
 		}
+		l.overloaded.Store(l.fair > 0)
 		if forget {
 			l.tenants.age()
 			l.tokens.age()

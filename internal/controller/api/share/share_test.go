@@ -119,6 +119,25 @@ func TestNoTurnIsLostOrDoubledByRequestsThatGiveUp(t *testing.T) {
 	})
 }
 
+func TestTheDelayFollowsThePaceOfTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(4)
+		var all sync.WaitGroup
+		for tenant := range id.Tenant(2000) {
+			all.Go(func() {
+				defer turns.Take(t.Context(), Holder{tenant, 1}, time.Second)()
+				time.Sleep(time.Millisecond)
+			})
+		}
+		time.Sleep(400 * time.Millisecond)
+		delay, began := turns.Delay(), time.Now()
+		all.Wait()
+		if took := time.Since(began); delay < took*9/10 || delay > took*11/10 {
+			t.Errorf("the delay was to be %v, and was %v", delay, took)
+		}
+	})
+}
+
 func TestOnlyItsOwnTenantCostsARequestItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns := NewTurns(2)

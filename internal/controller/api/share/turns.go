@@ -16,6 +16,8 @@ import (
 // behind one of each other's at most, however many they send. Work cannot be interrupted, so the last free turn is for a tenant that has none.
 type Turns struct {
 	waiting atomic.Int64
+	// gap is the usual time.Duration between one waiter's turn and the next's.
+	gap atomic.Int64
 	// spareLines are empty. Their clocks keep old readings, since only differences count.
 	spareLines, spareWaiters sync.Pool
 
@@ -24,6 +26,8 @@ type Turns struct {
 	tenants map[id.Tenant]*line // that have a turn, or wait for one
 	round   list.List           // of the lines that wait
 
+	// movedAt is when a waiter last got a turn, or the first began to wait.
+	movedAt     time.Time
 	mostTenants int
 }
 
@@ -53,6 +57,8 @@ type waiter struct {
 	queue   *queue
 	place   *list.Element // nil once it has its turn
 }
+
+const longestGap, gapsAveraged = 5 * time.Millisecond, 256
 
 // NewTurns returns n turns, at least two.
 func NewTurns(n int) *Turns {
@@ -87,6 +93,9 @@ func (t *Turns) take(ctx context.Context, who Holder, patience time.Duration) (e
 		l.clock(began, 1)
 		t.mu.Unlock()
 		return l.end, 0
+	}
+	if t.round.Len() == 0 {
+		t.movedAt = began
 	}
 	w, came := t.enqueue(l, who.Token), l.clock(began, 0)
 	t.mu.Unlock()
@@ -184,6 +193,10 @@ func (t *Turns) grant(l *line, now time.Time) {
 	t.free--
 	l.clock(now, 1)
 	w.granted <- struct{}{}
+	// A long pause, as of the whole process, says little of the next gap.
+	gap := time.Duration(t.gap.Load())
+	t.gap.Store(int64(gap + (min(max(now.Sub(t.movedAt), 0), longestGap)-gap)/gapsAveraged))
+	t.movedAt = now
 }
 
 func (t *Turns) forgetIfIdle(l *line) {
@@ -204,6 +217,9 @@ func (l *line) clock(now time.Time, more int) time.Duration {
 	l.working += more
 	return l.worked
 }
+
+// Delay is about how long it will take until all that wait now have had a turn, if turns are brief.
+func (t *Turns) Delay() time.Duration { return time.Duration(t.waiting.Load() * t.gap.Load()) }
 
 // Waiting is how many requests wait for a turn.
 func (t *Turns) Waiting() int { return int(t.waiting.Load()) }
