@@ -46,6 +46,7 @@ require (
 )
 
 require (
+	filippo.io/age v1.3.2
 	github.com/coder/websocket v1.8.17
 	github.com/dchest/siphash v1.2.3
 	github.com/diskfs/go-diskfs v1.9.6
@@ -57,6 +58,7 @@ require (
 )
 
 require (
+	filippo.io/hpke v0.4.0 // indirect
 	github.com/djherbis/times v1.6.0 // indirect
 	github.com/dustin/go-humanize v1.0.1 // indirect
 	github.com/klauspost/cpuid/v2 v2.4.1 // indirect

@@ -261,6 +261,7 @@ guest=newer
 create acme $guest host-3 --image tiny --memory 192 --user-data user-data
 await guest_says "DHCP answers"
 lost=$(acme vm show $guest -o json | jq -r .id)
+age-keygen -o backup.key # The recipe names a key, though no old release encrypts a backup.
 follow operations Restore &
 procedure=$!
 await waits_for host-7

@@ -11,13 +11,15 @@ import (
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
-	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
-const keepSecret = "It holds the cluster's keys: keep it secret."
-
 func backupCommand() *cobra.Command {
-	return cli.Command("backup FILE", "Save the whole cluster's state and keys, for `palisade restore`", func(s *cli.Session, args []string) error {
+	var encryptFor recipientFlag
+	cmd := cli.Command("backup FILE", "Save the whole cluster's state and keys, for `palisade restore`", func(s *cli.Session, args []string) error {
+		recipients, err := encryptFor.parse()
+		if err != nil {
+			return err
+		}
 		var file bytes.Buffer
 		if err := s.Client.Backup(s.Context(), &file); err != nil {
 			return err
@@ -26,14 +28,17 @@ func backupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := settings.WriteFile(args[0], file.Bytes()); err != nil {
+		size, secrecy, err := writeBackup(args[0], file.Bytes(), recipients)
+		if err != nil {
 			return err
 		}
 		fmt.Fprint(s.ErrOrStderr(), wordGaps(contents))
-		return s.Print(map[string]any{"file": args[0], "bytes": file.Len()}, func(t cli.Table) {
-			t.Line("Wrote %s, %d bytes. %s", args[0], file.Len(), keepSecret)
+		return s.Print(map[string]any{"file": args[0], "bytes": size, "encrypted": len(recipients) > 0}, func(t cli.Table) {
+			t.Line("Wrote %s, %d bytes. %s", args[0], size, secrecy)
 		})
 	})
+	encryptFor.register(cmd)
+	return cmd
 }
 
 // inspect comes before a backup replaces a file, so that a bad one never costs the one before.

@@ -66,6 +66,7 @@ func restoreCommand() *cobra.Command {
 	var (
 		flags                         foundingFlags
 		oldOff, resumeAll, firewalled bool
+		openWith                      identityFlag
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --address IP --old-cluster-is-off",
@@ -77,7 +78,11 @@ func restoreCommand() *cobra.Command {
 		Args:        cobra.ExactArgs(1),
 		Annotations: map[string]string{cli.WritesConfig: "yes"},
 		RunE: func(cmd *cobra.Command, args []string) error {
-			b, err := backup.Read(args[0])
+			identities, err := openWith.parse(cmd)
+			if err != nil {
+				return err
+			}
+			b, err := backup.Read(args[0], identities...)
 			if err != nil {
 				return err
 			}
@@ -125,6 +130,7 @@ func restoreCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	openWith.register(cmd)
 	cmd.Flags().BoolVar(&resumeAll, "resume-all", false, "accept the backup as it stands, and so reopen whatever was revoked after it")
 	cmd.Flags().BoolVar(&firewalled, "firewalled", false, "declare that your own firewall keeps VMs from this machine, whose address the backup leaves open")
 	cmd.Flags().BoolVar(&oldOff, "old-cluster-is-off", false, "declare that the old controllers, and all hosts enrolled since the backup, are off")

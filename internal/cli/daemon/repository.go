@@ -36,6 +36,7 @@ func repositoryCommands() []*cobra.Command {
 
 func repositoryCommand(use, short string, args int, run func(*cobra.Command, *repository.Repository, []string) error) *cobra.Command {
 	var region, keyFile string
+	var openWith identityFlag
 	cmd := &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(args),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -48,16 +49,17 @@ func repositoryCommand(use, short string, args int, run func(*cobra.Command, *re
 				return inDetail(err)
 			}
 			defer r.Close()
-			r.Keyring = repository.KeyringOf(func() (signing.RootKey, error) { return rootKey(cmd, keyFile) })
+			r.Keyring = repository.KeyringOf(func() (signing.RootKey, error) { return rootKey(cmd, keyFile, openWith) })
 			return inDetail(run(cmd, r, args))
 		},
 	}
 	cli.RegionFlag(cmd, &region)
+	openWith.register(cmd)
 	cmd.Flags().StringVar(&keyFile, "key", "", "any backup of the cluster, or the file that save-key wrote (default: the cluster is asked)")
 	return cmd
 }
 
-func rootKey(cmd *cobra.Command, file string) (none signing.RootKey, _ error) {
+func rootKey(cmd *cobra.Command, file string, openWith identityFlag) (none signing.RootKey, _ error) {
 	if file == "" {
 		text, err := askForRootKey(cmd)
 		if err != nil {
@@ -69,12 +71,16 @@ func rootKey(cmd *cobra.Command, file string) (none signing.RootKey, _ error) {
 	if err != nil {
 		return none, err
 	}
-	if !bytes.HasPrefix(content, []byte("PK")) { // as every zip archive begins
+	if !bytes.HasPrefix(content, []byte("PK")) && !backup.IsEncrypted(content) { // as every zip archive begins
 		return signing.ParseRootKey(string(content))
 	}
-	saved, err := backup.Parse(content)
+	identities, err := openWith.parse(cmd)
 	if err != nil {
-		return none, fmt.Errorf("%s is not a whole backup: %w", file, err)
+		return none, err
+	}
+	saved, err := backup.Open(file, content, identities...)
+	if err != nil {
+		return none, err
 	}
 	return signing.RootKeyOf(saved.Authority)
 }

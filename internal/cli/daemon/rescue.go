@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
-	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 // offlineCommand makes a command that works on the folder of a stopped controller.
@@ -49,7 +49,8 @@ func declareGoneCommand() *cobra.Command {
 }
 
 func salvageCommand() *cobra.Command {
-	return offlineCommand(&cobra.Command{
+	var encryptFor recipientFlag
+	cmd := offlineCommand(&cobra.Command{
 		Use:   "salvage FILE",
 		Short: "Make a backup from this controller's disk, when most voters are lost",
 		Long: "Write all that a stopped controller holds to a file for `palisade restore`. It may lack the last acknowledged\n" +
@@ -57,6 +58,10 @@ func salvageCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}, func(cmd *cobra.Command, n *home.Controller, args []string) error {
 		ctx, path := cmd.Context(), args[0]
+		recipients, err := encryptFor.parse()
+		if err != nil {
+			return err
+		}
 		var file bytes.Buffer
 		salvaged, err := n.Salvage(ctx, &file)
 		if err != nil {
@@ -68,13 +73,17 @@ func salvageCommand() *cobra.Command {
 		}
 		committed := salvaged.Committed
 		// Either log's end may be confirmed or overruled, so all of the file counts, and only what is committed here.
-		if held := versionIn(ctx, path, b); held > committed {
+		switch held, encrypted := versionIn(ctx, path, b); {
+		case encrypted:
+			return fmt.Errorf("%s is encrypted, and may be newer: salvage to another file", path)
+		case held > committed:
 			return fmt.Errorf("%s holds version %d and may be newer, since this controller knows only %d to be committed: salvage to another file", path, held, committed)
 		}
-		if err := settings.WriteFile(path, file.Bytes()); err != nil {
+		_, secrecy, err := writeBackup(path, file.Bytes(), recipients)
+		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with version %d and the state of %s. %s\n", path, committed, wordTaken(b), keepSecret)
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with version %d and the state of %s. %s\n", path, committed, wordTaken(b), secrecy)
 		if contents.Version > committed {
 			fmt.Fprintf(cmd.OutOrStdout(), "It also holds later changes, up to %d, which may never have been committed.\n", contents.Version)
 		}
@@ -88,17 +97,19 @@ func salvageCommand() *cobra.Command {
 		}
 		return nil
 	})
+	encryptFor.register(cmd)
+	return cmd
 }
 
 // versionIn returns the version in a file, if that is a good backup of the same cluster as another, with a different state.
-func versionIn(ctx context.Context, path string, other *backup.Backup) id.Version {
+func versionIn(ctx context.Context, path string, other *backup.Backup) (_ id.Version, encrypted bool) {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // to read a pipe would wait
-		return 0
+		return 0, false
 	}
 	b, err := backup.Read(path)
 	if err != nil || !bytes.Equal(b.Authority.CertificatePEM(), other.Authority.CertificatePEM()) || bytes.Equal(b.State, other.State) {
-		return 0
+		return 0, errors.Is(err, backup.ErrEncrypted)
 	}
 	contents, _ := contentsOf(ctx, b)
-	return contents.Version
+	return contents.Version, false
 }

@@ -63,11 +63,11 @@ func survivor(t *testing.T, snapshot, committed, uncommitted, backedUp int) (dir
 }
 
 // salvage returns what the command printed, and whether the file is as it was.
-func salvage(dir, path string) (said string, kept bool, _ error) {
+func salvage(dir, path string, flags ...string) (said string, kept bool, _ error) {
 	before, _ := os.ReadFile(path)
 	var out strings.Builder
 	cmd := salvageCommand()
-	cmd.SetArgs([]string{"--dir", dir, path})
+	cmd.SetArgs(append(flags, "--dir", dir, path))
 	cmd.SetOut(&out)
 	cmd.SilenceErrors, cmd.SilenceUsage = true, true
 	err := cmd.Execute()

@@ -1,6 +1,6 @@
 // Package backup is the format of a backup: a zip archive of the replicated state and the cluster's
 // authority. With the authority in it, a cluster can be rebuilt from the file alone and its hosts need
-// not enrol again. That also makes the file as secret as a controller's disk.
+// not enrol again. That also makes the file as secret as a controller's disk, unless it is encrypted with age.
 package backup
 
 import (
@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"filippo.io/age"
 	"github.com/klauspost/compress/flate"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -100,20 +101,29 @@ func writeAhead(to io.Writer, write func(io.Writer) error) error {
 	return err
 }
 
-// Read reads and checks the backup in a file.
-func Read(path string) (*Backup, error) {
+// Read reads and checks the backup in a file. One that is encrypted needs an identity.
+func Read(path string, identities ...age.Identity) (*Backup, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	b, err := Parse(data)
+	return Open(path, data, identities...)
+}
+
+// Open is Read for a file that has been read. Errors give its name.
+func Open(name string, file []byte, identities ...age.Identity) (*Backup, error) {
+	archive, err := decrypt(file, identities)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
+		return nil, fmt.Errorf("cannot open %s: %w", name, err)
+	}
+	b, err := Parse(archive)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a whole backup: %w", name, err)
 	}
 	return b, nil
 }
 
-// Parse is Read for a file's content.
+// Parse checks an archive that is not encrypted.
 func Parse(data []byte) (*Backup, error) {
 	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
