@@ -19,6 +19,20 @@ const (
 	RoleControllerJoin Role = "controller-join" // enrol controllers
 )
 
+// Task is a kind of work to which a tenant's token can be limited.
+type Task string
+
+// The tasks.
+const (
+	TaskSnapshot       Task = "snapshot"        // take and delete snapshots
+	TaskSnapshotCreate Task = "snapshot-create" // only take them
+	TaskFloating       Task = "floating"        // take, attach, detach and release floating addresses
+	TaskFloatingAttach Task = "floating-attach" // only attach and detach them
+	TaskPower          Task = "power"           // start, stop and reboot VMs
+	TaskVM             Task = "vm"              // that, and create, update, recover and delete them
+	TaskPolicy         Task = "policy"          // edit groups, rules, members, address lists and blocks
+)
+
 // Token is a credential. The controllers keep only its hash.
 type Token struct {
 	ID           TokenID    `json:"id"`
@@ -35,6 +49,7 @@ type Token struct {
 	ReadOnly     bool       `json:"read_only,omitempty"`
 	Groups       []GroupID  `json:"groups,omitempty" doc:"It can change only these, and the VMs that are in no others."`
 	GroupNames   []string   `json:"group_names,omitempty" doc:"In the same order. A deleted group has its id here."`
+	Allow        []Task     `json:"allow,omitempty" doc:"It can do only these tasks."`
 	Secret       string     `json:"secret,omitempty" doc:"Only in the answer to the request that made it."`
 }
 
@@ -48,6 +63,7 @@ type TokenSpec struct {
 	Uses         int       `json:"uses,omitempty" doc:"For a join token: how many machines it may enrol. Absent means one controller, or any number of hosts."`
 	ReadOnly     bool      `json:"read_only,omitempty" doc:"It can read all that its role can, but for backups, and change nothing."`
 	Groups       []GroupID `json:"groups,omitzero" doc:"For the role tenant: it can change only these groups' rules, and the VMs that are in no others. It can read the whole tenant."`
+	Allow        []Task    `json:"allow,omitzero" enum:"snapshot,snapshot-create,floating,floating-attach,power,vm,policy" doc:"For the role tenant: it can do only these tasks, and read the tenant's VMs, snapshots, addresses and policy."`
 	SecretSHA256 string    `json:"secret_sha256,omitempty" doc:"The hash, in hex, of a long random secret that the caller made. With it, a retry cannot lose the secret."`
 }
 

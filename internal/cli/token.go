@@ -28,10 +28,6 @@ func tokenCommand() *cobra.Command {
 				if t.Expires != nil {
 					expires = *t.Expires
 				}
-				limit := strings.Join(t.GroupNames, ",")
-				if t.ReadOnly {
-					limit = "reading"
-				}
 				maker := string(t.Parent)
 				if maker == "" && (t.MakerUnknown || t.Guardian != "") {
 					maker = unknown
@@ -42,10 +38,7 @@ func tokenCommand() *cobra.Command {
 				case t.Guardian != "":
 					maker += " (revoked with " + string(t.Guardian) + ")"
 				}
-				if t.Suspended {
-					limit = "nothing (suspended)"
-				}
-				return []any{t.ID, t.Name, t.Role, limit, expires, maker, map[bool]string{true: "yes"}[t.ID == me.ID]}
+				return []any{t.ID, t.Name, t.Role, wordLimits(t), expires, maker, map[bool]string{true: "yes"}[t.ID == me.ID]}
 			})
 		}),
 	)
@@ -116,8 +109,7 @@ func (s *Session) findToken(ref string) (client.TokenID, error) {
 }
 
 func tokenCreate() *cobra.Command {
-	var operator, readOnly, independent bool
-	var groups []string
+	var rights rightsFlags
 	var ttl time.Duration
 	var save string
 	var public []string
@@ -126,17 +118,11 @@ func tokenCreate() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: seconds, Independent: independent}
-		spec.ReadOnly = readOnly
-		if s.Flags().Changed("group") && len(groups) == 0 {
-			return errors.New("--group is empty: name a group, or leave the flag out for a token with no such limit")
+		spec, err := rights.spec(s.Command)
+		if err != nil {
+			return err
 		}
-		for _, g := range groups {
-			spec.Groups = append(spec.Groups, client.GroupID(g))
-		}
-		if operator {
-			spec.Role = client.RoleOperator
-		}
+		spec.TTLSeconds = seconds
 		if len(args) > 0 {
 			spec.Name = args[0]
 		}
@@ -176,10 +162,7 @@ func tokenCreate() *cobra.Command {
 			t.Line("created %s%s; to use it, set PALISADE_CONFIG=%s", token.ID, wordExpiry(token), save)
 		})
 	})
-	cmd.Flags().BoolVar(&operator, "operator", false, "it may do everything, in every tenant")
-	cmd.Flags().BoolVar(&readOnly, "read-only", false, "it can change nothing")
-	cmd.Flags().BoolVar(&independent, "independent", false, "for a customer: it may outlast your own token, and is not revoked with it (operators only)")
-	cmd.Flags().StringSliceVarP(&groups, "group", "g", nil, "it can change only this `group`'s rules, and VMs that are in no other; repeat for several")
+	rights.register(cmd)
 	cmd.Flags().Var((*Lifetime)(&ttl), "ttl", "how long it lasts, such as 12h or 30d (default: as long as your own token, or for ever if it is independent)")
 	cmd.Flags().StringVar(&save, "save", "", "write a whole config `file` to hand to its user, instead of printing the secret")
 	cmd.Flags().StringSliceVar(&public, "public-endpoint", nil, "with --save: the file has this `address`, which the API's certificate covers, and not the cluster's authority")

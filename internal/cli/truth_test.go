@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -67,7 +68,7 @@ func TestAFlagWithNoEffectIsRefused(t *testing.T) {
 	acme.fails("apply -f - --dry-run --no-wait", "no use for --no-wait")
 	acme.fails("apply -f - --exit-code", "goes with --dry-run")
 	// As from a variable that is not set.
-	for _, command := range []string{"vm list --label=", "vm list --state=", "apply -f - --if-match=", "token create --save=", "token create --group=", "vm list --tenant="} {
+	for _, command := range []string{"vm list --label=", "vm list --state=", "apply -f - --if-match=", "token create --save=", "token create --group=", "token create --allow=", "vm list --tenant="} {
 		acme.fails(command, "it is empty")
 	}
 	acme.sees("vm create alone --group=", "enforced")
@@ -169,4 +170,16 @@ func TestAWriteThatWasAppliedEarlierIsWaitedFor(t *testing.T) {
 	operator.fails(remove+" --timeout 300ms", "stopped waiting")
 	c.Set(apitest.Faults{})
 	operator.sees(remove, `version \d+ enforced`)
+}
+
+func TestATokenIsLimitedToTheTasksThatItAllows(t *testing.T) {
+	_, _, acme := setUp(t)
+	job := acme
+	job.config = filepath.Join(t.TempDir(), "job.json")
+	acme.sees("vm create web", "enforced")
+	acme.fails("token create --allow snapshots", "the tasks are snapshot, ")
+	acme.sees("token create job --allow power,floating --save "+job.config, "created")
+	acme.sees("token list", "job +tenant +tasks floating,power")
+	job.sees("vm stop web", "enforced")
+	job.fails("vm delete web", "needs one that allows vm")
 }

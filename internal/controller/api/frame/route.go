@@ -80,6 +80,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 	hasTenant := strings.HasPrefix(o.Path, TenantPath)
 	keyed := slices.ContainsFunc(o.Parameters, func(p *huma.Param) bool { return p.Name == keyHeader })
 	waits := strings.HasSuffix(o.Path, "/changes/{version}")
+	tasks := tasksOpening(o.OperationID)
 	var bodyLimit int64
 	if o.RequestBody != nil {
 		bodyLimit, o.MaxBodyBytes = o.MaxBodyBytes, -1 // receive enforces it
@@ -105,6 +106,9 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 		}
 		if c.Token != nil && c.Token.ReadOnly && !reads(o) {
 			return Fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor read a backup, a key, a disk or a console")
+		}
+		if c.Token != nil && c.Token.CheckTask(tasks) != nil {
+			return FromState(c.Token.CheckTask(tasks))
 		}
 		if len(r.Header.Get(keyHeader)) > model.MaxTextLength {
 			return Fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", model.MaxTextLength)

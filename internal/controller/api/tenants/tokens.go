@@ -140,6 +140,10 @@ func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*appl
 	if spec.TTLSeconds < 0 || spec.TTLSeconds > int(longestTokenLife/time.Second) {
 		return nil, frame.Fail(client.CodeInvalid, "ttl_seconds", "a token's life is from 1 second to 100 years")
 	}
+	var err error
+	if create.Scope.Tasks, err = parseTasks(spec.Allow); err != nil {
+		return nil, err
+	}
 	life := time.Duration(spec.TTLSeconds) * time.Second
 	switch create.Role {
 	case model.RoleJoinHost:
@@ -185,6 +189,20 @@ func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*appl
 	})
 }
 
+func parseTasks(names []client.Task) (tasks model.Tasks, _ error) {
+	if names != nil && len(names) == 0 {
+		return 0, frame.Fail(client.CodeInvalid, "allow", "name at least one task, or leave the field out for a token with no such limit")
+	}
+	for _, name := range names {
+		task := model.TaskNamed(fold.Text(name))
+		if task == 0 {
+			return 0, frame.Fail(client.CodeInvalid, "allow", "there is no task %.40q: the tasks are %s", name, model.AnyTask)
+		}
+		tasks |= task
+	}
+	return tasks, nil
+}
+
 func describeToken(st *store.View, t *model.Token) client.Token {
 	out := client.Token{ID: view.TokenID(t.ID), Name: t.Name, Role: frame.Roles[t.Role], ReadOnly: t.ReadOnly}
 	out.Independent, out.Suspended, out.MakerUnknown = t.Independent, t.Suspended, t.MakerUnknown
@@ -193,6 +211,9 @@ func describeToken(st *store.View, t *model.Token) client.Token {
 	}
 	if t.Parent != 0 && t.Parent != t.Maker {
 		out.Guardian = view.TokenID(t.Parent)
+	}
+	for _, task := range t.Tasks.Names() {
+		out.Allow = append(out.Allow, client.Task(task))
 	}
 	for _, key := range t.Groups {
 		g := cmp.Or(st.Group(t.Tenant, model.GroupRef{ID: key}), &model.Group{Name: key.String()})

@@ -85,7 +85,7 @@ function page([section, name, ...rest], query, operator) {
 function show() {
   if (!hasToken() && !hasLink()) return;
   const me = identity();
-  put(account, me && muted([me.name, me.role, me.read_only && "read-only"].filter(Boolean).join(" · ")), el("button", { click: () => signOut() }, "Sign out"));
+  put(account, me && muted([me.name, me.role, me.read_only && "read-only", me.allow && `only ${me.allow.join(", ")}`].filter(Boolean).join(" · ")), el("button", { click: () => signOut() }, "Sign out"));
   if (!me) return put(main, awaitIdentity(identify));
 
   const { route, query } = address();

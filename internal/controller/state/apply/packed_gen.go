@@ -888,7 +888,7 @@ func appendPackedCreateToken(b []byte, x *CreateToken) []byte {
 	has1 |= pack.Bit(x.Expires != 0, 4)
 	has1 |= pack.Bit(x.Uses != 0, 5)
 	has1 |= pack.Bit(x.Parent != 0, 6)
-	has1 |= pack.Bit(bool(x.Scope.ReadOnly) || len(x.Scope.Groups) > 0, 7)
+	has1 |= pack.Bit(bool(x.Scope.ReadOnly) || len(x.Scope.Groups) > 0 || x.Scope.Tasks != 0, 7)
 	has1 |= pack.Bit(bool(x.ExactLife), 8)
 	has1 |= pack.Bit(bool(x.Independent), 9)
 	has1 |= pack.Bit(x.Life != 0, 10)
@@ -2945,6 +2945,7 @@ func appendPackedModelScope(b []byte, x *model.Scope) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(bool(x.ReadOnly), 0)
 	has1 |= pack.Bit(len(x.Groups) > 0, 1)
+	has1 |= pack.Bit(x.Tasks != 0, 2)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<1) != 0 {
 		b = pack.AppendNumber(b, uint64(len(x.Groups)))
@@ -2954,11 +2955,14 @@ func appendPackedModelScope(b []byte, x *model.Scope) []byte {
 			binary.LittleEndian.PutUint32(raw[0:], uint32((*item)))
 		}
 	}
+	if has1&(1<<2) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Tasks))
+	}
 	return b
 }
 
 func readPackedModelScope(r *pack.Reader, x *model.Scope) {
-	has1 := r.Mask(2)
+	has1 := r.Mask(3)
 	x.ReadOnly = has1&(1<<0) != 0
 	if has1&(1<<1) != 0 {
 		x.Groups = make([]id.Group, r.Count(4))
@@ -2967,6 +2971,9 @@ func readPackedModelScope(r *pack.Reader, x *model.Scope) {
 			item, raw := &x.Groups[i2], (*[4]byte)(all3[4*i2:])
 			(*item) = id.Group(binary.LittleEndian.Uint32(raw[0:]))
 		}
+	}
+	if has1&(1<<2) != 0 {
+		x.Tasks = model.Tasks(r.Number())
 	}
 }
 
@@ -5457,6 +5464,7 @@ var (
 	_ = struct {
 		ReadOnly bool
 		Groups   []id.Group
+		Tasks    model.Tasks
 	}(model.Scope{})
 	_ = struct {
 		Token    model.TokenID
@@ -6021,4 +6029,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x9860ed94
+const PackedLayout = 0xe1ff84aa

@@ -81,15 +81,17 @@ func (t *Token) CannotMakeLonger(role Role, cal Calendar) *Error {
 	return Refuse(CodeForbidden, "ttl_seconds", "the token that you are using expires at %s, and those that descend from it cannot last longer; %s", cal.Until(t.Expires), remedy)
 }
 
-// Scope narrows what a token's role lets it change. It can read all that the role can.
+// Scope narrows what a token's role lets it do. Each field takes something away, and none gives anything.
 type Scope struct {
 	ReadOnly bool `cbor:"1,keyasint,omitempty"`
 	// Groups, if any, are the only ones whose rules it may edit. It may also handle the VMs that are in those alone.
 	Groups []id.Group `cbor:"2,keyasint,omitempty"`
+	// Tasks, if any, are all that it may do.
+	Tasks Tasks `cbor:"1360,keyasint,omitempty"`
 }
 
 // Limited reports whether the scope takes anything away.
-func (s Scope) Limited() bool { return s.ReadOnly || len(s.Groups) > 0 }
+func (s Scope) Limited() bool { return s.ReadOnly || len(s.Groups) > 0 || s.Tasks != 0 }
 
 // Handles reports whether a VM is within the scope's groups.
 func (s Scope) Handles(v *VM) bool {

@@ -66,6 +66,8 @@ func (s *View) CheckConsole(t *model.Token, tenant id.Tenant, target id.VM) *mod
 		return model.Refuse(model.CodeNotFound, "vm", "VM %s has been deleted", target)
 	case t.ReadOnly:
 		return model.Refuse(model.CodeForbidden, "", "this token is read-only, and a console needs one that may write")
+	case t.Tasks != 0:
+		return t.CheckTask(0)
 	case !t.Handles(v):
 		return model.Refuse(model.CodeForbidden, "vm", "this token is limited to some groups, and VM %s is not in those alone", v.Name)
 	case v.Disk == 0:
