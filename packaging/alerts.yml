@@ -118,6 +118,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "VMs whose scheduled snapshots are failing or late: {{ $value }}. `palisade status` names them, and says why."
+      - alert: PalisadeSignInsFailing
+        expr: sum(increase(palisade_sign_ins_total{outcome="failed"}[10m])) > 0 unless sum(increase(palisade_sign_ins_total{outcome="admitted"}[10m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Sign-ins fail, and none succeeds. The controllers' logs say whether a provider does not answer."
       - alert: PalisadeAPICertificateEnding
         expr: max(palisade_api_certificate_ending and on (instance) palisade_is_leader == 1) > 0
         for: 5m

@@ -52,8 +52,8 @@ func New(more ...func(root *cobra.Command)) *cobra.Command {
 		}
 	}
 	section(tenantSection, "Within a tenant:", vmCommand(), zoneCommand(), diskCommand(), snapshotCommand(), floatingCommand(), groupCommand(), ruleCommand(), ruleSetCommand(), addressListCommand(), blockCommand(), memberCommand(), applyCommand(), exportCommand(),
-		explainCommand(), searchCommand(), auditCommand(), usageCommand(), waitCommand(), tokenCommand(), webConsoleCommand(), rawCommand())
-	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), networkCommand(), ownerCommand(), reviewCommand(), imageCommand(), repositoryCommand(), defaultLimitsCommand(), apiCertificateCommand(), clockCommand())
+		explainCommand(), searchCommand(), auditCommand(), usageCommand(), waitCommand(), tokenCommand(), loginCommand(), logoutCommand(), webConsoleCommand(), rawCommand())
+	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), networkCommand(), ownerCommand(), reviewCommand(), imageCommand(), repositoryCommand(), defaultLimitsCommand(), apiCertificateCommand(), signInCommand(), clockCommand())
 	for _, add := range more {
 		add(root)
 	}
@@ -112,7 +112,11 @@ func Command(use, short string, run func(s *Session, args []string) error) *cobr
 			}
 			defer c.Close()
 			c = c.WithRetryFor(retryFor)
-			return explainError(run(&Session{Command: cmd, Client: c, Tenant: c.Tenant(cmp.Or(tenantFlag(cmd), client.Self))}, args))
+			err = run(&Session{Command: cmd, Client: c, Tenant: c.Tenant(cmp.Or(tenantFlag(cmd), client.Self))}, args)
+			if a.SignIn != "" && client.CodeOf(err) == client.CodeUnauthorized {
+				return printedError{"you are not signed in, or no longer: run `palisade login`", err}
+			}
+			return explainError(err)
 		},
 	}
 }

@@ -38,6 +38,9 @@ func tokenCommand() *cobra.Command {
 				case t.Guardian != "":
 					maker += " (revoked with " + string(t.Guardian) + ")"
 				}
+				if t.SignIn != nil {
+					t.Name += " (sign-in rule)"
+				}
 				return []any{t.ID, t.Name, t.Role, wordLimits(t), expires, maker, map[bool]string{true: "yes"}[t.ID == me.ID]}
 			})
 		}),
@@ -51,23 +54,27 @@ func tokenRevoke() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		done, err := s.Client.Revoke(s.Context(), token, opts)
-		if err != nil {
-			return s.printDone(err, "revoked %s", token)
-		}
-		return s.Print(done, func(t Table) {
-			say := func(what string, tokens []client.RevokedToken) {
-				for _, token := range tokens {
-					t.Line("%s", strings.TrimSpace(fmt.Sprint(what, " ", token.ID, " ", token.Name)))
-				}
-			}
-			say("revoked", done.Revoked)
-			say("suspended, since it may descend from a revoked token:", done.Suspended)
-			say("still works, since it was made as independent:", done.Independent)
-		})
+		return s.revoke(token, opts)
 	})
 	cmd.Flags().BoolVar(&opts.KeepChildren, "keep-children", false, "keep the tokens that it made, as when it is replaced and has not leaked")
 	return cmd
+}
+
+func (s *Session) revoke(token client.TokenID, opts client.RevokeOptions) error {
+	done, err := s.Client.Revoke(s.Context(), token, opts)
+	if err != nil {
+		return s.printDone(err, "revoked %s", token)
+	}
+	return s.Print(done, func(t Table) {
+		say := func(what string, tokens []client.RevokedToken) {
+			for _, token := range tokens {
+				t.Line("%s", strings.TrimSpace(fmt.Sprint(what, " ", token.ID, " ", token.Name)))
+			}
+		}
+		say("revoked", done.Revoked)
+		say("suspended, since it may descend from a revoked token:", done.Suspended)
+		say("still works, since it was made as independent:", done.Independent)
+	})
 }
 
 // tokens lists those of the tenant that is named, or else of the caller's own kind.

@@ -128,6 +128,19 @@ tests:
             exp_annotations:
               summary: "The API's certificate has expired, or soon will. Give a new one to `palisade api-certificate set`."
       - {alertname: PalisadeAPICertificateEnding, eval_time: 15m, exp_alerts: []}
+  - name: failed sign-ins are raised until one succeeds
+    interval: 1m
+    input_series:
+      - {series: 'palisade_sign_ins_total{instance="a", outcome="failed"}', values: 0+1x20}
+      - {series: 'palisade_sign_ins_total{instance="b", outcome="admitted"}', values: 0x12 1x8}
+    alert_rule_test:
+      - alertname: PalisadeSignInsFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "Sign-ins fail, and none succeeds. The controllers' logs say whether a provider does not answer."
+      - {alertname: PalisadeSignInsFailing, eval_time: 15m, exp_alerts: []}
   - name: late and failing schedules are raised together, as the leader counts them
     interval: 1m
     input_series:

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/fleet"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/rules"
+	"github.com/palisade-cloud/palisade/internal/controller/api/signin"
 	"github.com/palisade-cloud/palisade/internal/controller/api/status"
 	"github.com/palisade-cloud/palisade/internal/controller/api/tenants"
 	"github.com/palisade-cloud/palisade/internal/controller/api/trail"
@@ -29,6 +30,7 @@ func New(backend Backend, opts Options) *Server {
 	fleet.Register(s)
 	rules.Register(s)
 	status.Register(s)
+	signin.Register(s)
 	tenants.Register(s)
 	trail.Register(s)
 	vms.Register(s)

@@ -25,6 +25,7 @@ import (
 // so a new one is expected to be closed until it is listed here.
 var (
 	openToAll       = []string{"GET /healthz", "GET /readyz"}
+	loginRoutes     = []string{"GET /v1/login/{rule}", "POST /v1/login/{rule}"}
 	openToTenants   = []string{"GET /v1/whoami", "POST /v1/sign-in-links", "POST /v1/session", "DELETE /v1/session", "POST /v1/tokens", "DELETE /v1/tokens/{token}", "GET /v1/images", "GET /v1/zones", "GET /v1/pools", "GET /v1/search", "GET /v1/time", "GET /openapi.json"}
 	closedToTenants = []string{"DELETE /v1/tenants/{tenant}", "PATCH /v1/tenants/{tenant}/quota", "POST /v1/tenants/{tenant}/suspend", "POST /v1/tenants/{tenant}/resume",
 		"PATCH /v1/tenants/{tenant}/vms/{vm}/limits"}
@@ -75,6 +76,12 @@ func TestEveryRouteChecksItsCaller(t *testing.T) {
 		}
 		if slices.Contains(openToAll, route) {
 			expect("no token", "", http.StatusNoContent)
+			continue
+		}
+		if slices.Contains(loginRoutes, route) { // They take a provider's word, and no token.
+			if got := send(t, c, c.Access.Token, fill.Replace(route), "{}"); got.status < http.StatusBadRequest {
+				t.Errorf("%s with nothing but a token: got %d", route, got.status)
+			}
 			continue
 		}
 		expect("no token", "", http.StatusUnauthorized)

@@ -45,7 +45,9 @@ func TestATaskOpensItsRoutesAndNoOthers(t *testing.T) {
 			}
 		}
 		const endsIt = "DELETE /v1/tokens/{token}"
-		routes := slices.DeleteFunc(routesOf(c), func(route string) bool { return route == endsIt || slices.Contains(openToAll, route) })
+		routes := slices.DeleteFunc(routesOf(c), func(route string) bool {
+			return route == endsIt || slices.Contains(slices.Concat(openToAll, loginRoutes), route)
+		})
 		for _, route := range append(routes, endsIt) {
 			if got := send(t, c, token.Secret, fill.Replace(route), "{}"); got.status != http.StatusForbidden {
 				open = append(open, route)

@@ -92,7 +92,7 @@ func TestAReadOnlyTokenChangesNothing(t *testing.T) {
 	exceptions := []string{
 		"GET /v1/backup", "GET /v1/snapshot-repository/key", "GET /v1/disks/{disk}/content", "GET /v1/tenants/{tenant}/vms/{vm}/disk", "GET /v1/tenants/{tenant}/vms/{vm}/console-log",
 		"POST /v1/tenants/{tenant}/policy/plan", "POST /v1/tenants/{tenant}/changes/check", "POST /v1/tenants/{tenant}/seed-digests",
-		"POST /v1/tenants/{tenant}/changes/preview", "POST /v1/sign-in-links", "POST /v1/session", "DELETE /v1/session",
+		"POST /v1/tenants/{tenant}/changes/preview", "POST /v1/sign-in-links", "POST /v1/session", "DELETE /v1/session", "POST /v1/login/{rule}",
 	}
 	for _, route := range routesOf(c) {
 		open := strings.HasPrefix(route, "GET") != slices.Contains(exceptions, route)

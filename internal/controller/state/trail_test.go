@@ -132,8 +132,8 @@ var shownKinds = []shownKind{
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	noEffects := []string{
-		"settings", "disks", "chores", "schedules", "retired secrets", "followers", "awaited records", "operations", "debts",
-		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "ForgottenFailure",
+		"settings", "disks", "chores", "schedules", "spent identities", "retired secrets", "followers", "awaited records", "operations", "debts",
+		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "IdentitiesForgotten", "ForgetsIdentities", "ForgottenFailure",
 	}
 	settings := each(fingerprint.Fields(reflect.TypeFor[model.Settings]()), func(f fingerprint.Field) string { return f.Name })
 	for _, stored := range append(each(store.Kinds, store.Kind.Name), settings...) {

@@ -20,6 +20,8 @@ type Access struct {
 	Endpoints []string `json:"endpoints"`
 	CA        string   `json:"ca,omitempty"` // PEM
 	Token     string   `json:"token"`
+	// SignIn is the rule under which `palisade login` has got the token, and may replace it.
+	SignIn string `json:"sign_in,omitempty"`
 }
 
 // file is an Access on disk.
@@ -56,7 +58,7 @@ func (a Access) Save(path string) error {
 
 // WithToken returns the same cluster, reached with another token.
 func (a Access) WithToken(token string) Access {
-	a.Token = token
+	a.Token, a.SignIn = token, ""
 	return a
 }
 

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,11 +12,13 @@ import (
 func LoadForUser(path string) (Access, error) {
 	a, err := Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return a, fmt.Errorf("there is no config file at %s: set PALISADE_CONFIG to the file that your operator, `palisade init` or `palisade up` gave you", path)
+		err = fmt.Errorf("there is no config file at %s: set PALISADE_CONFIG to the file that your operator, `palisade init` or `palisade up` gave you", path)
 	}
 	if list := os.Getenv("PALISADE_ENDPOINT"); list != "" {
 		a.Endpoints = strings.Split(list, ",")
 	}
-	a.Token = cmp.Or(os.Getenv("PALISADE_TOKEN"), a.Token)
+	if token := os.Getenv("PALISADE_TOKEN"); token != "" {
+		a = a.WithToken(token)
+	}
 	return a, err
 }

@@ -132,6 +132,12 @@ func (c *Caller) identify(st *store.View, who access, hasTenant bool) *client.Er
 	return nil
 }
 
+// ActAs lets a stranger, whom a sign-in rule has admitted, submit as that rule.
+func (c *Caller) ActAs(rule *model.Token) error {
+	c.Token = rule
+	return c.reserve()
+}
+
 // authenticate checks the caller's token again, in a newer state.
 func (c *Caller) authenticate(st *store.View) error {
 	if c.IsLocal() {

@@ -31,7 +31,7 @@ const (
 	SigningIn         access = "sign-in" // members, and whoever has a sign-in link
 	JoiningHosts      access = "host-join"
 	JoiningController access = "controller-join"
-	Public            access = "public" // it tells nothing about the cluster
+	Public            access = "public" // it tells a stranger nothing about the cluster
 )
 
 // accessKey is the OpenAPI extension that records a route's access.

@@ -42,7 +42,7 @@ func (s routes) listUnreviewed(ctx context.Context, in *struct {
 			return frame.Page(c, st, st.SuspendedHosts(in.Last, in.Limit), func(h model.Host) client.Unreviewed { return suspended(h.ID, h.Name) }), nil
 		default:
 			return frame.Page(c, st, st.UnreviewedTokens(in.Last, in.Limit), func(t *model.Token) client.Unreviewed {
-				return client.Unreviewed{Kind: in.Kind, ID: t.ID.String(), Name: t.Name, Suspended: t.Suspended, Token: new(describeToken(st, t))}
+				return client.Unreviewed{Kind: in.Kind, ID: t.ID.String(), Name: t.Name, Suspended: t.Suspended, Token: new(view.Token(st, t))}
 			}), nil
 		}
 	})

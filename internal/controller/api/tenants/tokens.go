@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
+	"github.com/palisade-cloud/palisade/internal/controller/api/signin"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -22,13 +22,12 @@ const (
 	joinTokenLife    = time.Hour
 	longestTokenLife = 100 * 365 * 24 * time.Hour
 	maxTokenGroups   = 100
-	unlimitedUses    = math.MaxInt32
 )
 
 func (s routes) tokenRoutes() {
 	list := func(ctx context.Context, in *frame.Paged) (*frame.Reply[client.Page[client.Token]], error) {
 		return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Page[client.Token], error) {
-			return frame.Page(c, st, st.Tokens(c.Tenant, in.Last, in.Limit), func(t *model.Token) client.Token { return describeToken(st, t) }), nil
+			return frame.Page(c, st, st.Tokens(c.Tenant, in.Last, in.Limit), func(t *model.Token) client.Token { return view.Token(st, t) }), nil
 		})
 	}
 	frame.Route(s.Server, frame.Op("list-tokens", "GET /v1/tokens", frame.Operators, "List the operator and join tokens"), list)
@@ -41,9 +40,9 @@ func (s routes) tokenRoutes() {
 		})
 	frame.Route(s.Server, frame.Op("who-am-i", "GET /v1/whoami", frame.Members, "Describe the caller's token"),
 		func(ctx context.Context, _ *struct{}) (*frame.Reply[client.Token], error) {
-			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Token, error) { return describeToken(st, c.Token), nil })
+			return frame.Show(ctx, s.Server, func(st *store.View, c *frame.Caller) (client.Token, error) { return view.Token(st, c.Token), nil })
 		})
-	frame.Route(s.Server, frame.Op("create-token", "POST /v1/tokens", frame.Members, "Create a token; a tenant can create only its own"), s.createToken)
+	frame.Route(s.Server, frame.Op("create-token", "POST /v1/tokens", frame.Members, "Create a token or a sign-in rule; a tenant can create only its own tokens"), s.createToken)
 	frame.Route(s.Server, frame.Op("revoke-token", "DELETE /v1/tokens/{token}", frame.Members, "Revoke a token, and the tokens that it made"), s.revokeToken)
 }
 
@@ -93,6 +92,11 @@ func (s routes) createToken(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
+	if in.Body.SignIn != nil {
+		if create.SignIn, err = signin.Compile(frame.CallerOf(ctx), in.Body.SignIn); err != nil {
+			return nil, err
+		}
+	}
 	var secret string
 	if in.Body.SecretSHA256 == "" {
 		secret = client.NewSecret()
@@ -114,7 +118,7 @@ func (s routes) createToken(ctx context.Context, in *struct {
 	var out *frame.Reply[client.Token]
 	s.Backend.Peek(func(st *store.View) {
 		if token := st.Token(result.Token); token != nil && token.Hash == create.Hash {
-			out = &frame.Reply[client.Token]{Body: describeToken(st, token)}
+			out = &frame.Reply[client.Token]{Body: view.Token(st, token)}
 		}
 	})
 	if out == nil {
@@ -122,7 +126,9 @@ func (s routes) createToken(ctx context.Context, in *struct {
 		made.Message = fmt.Sprintf("the request made the token %s, which is gone or whose secret cannot be shown again: revoke it and make another", view.TokenID(result.Token))
 		return nil, made
 	}
-	out.Body.Secret = secret
+	if create.SignIn == nil {
+		out.Body.Secret = secret
+	}
 	return out, nil
 }
 
@@ -147,7 +153,7 @@ func (s routes) compileToken(ctx context.Context, spec *client.TokenSpec) (*appl
 	life := time.Duration(spec.TTLSeconds) * time.Second
 	switch create.Role {
 	case model.RoleJoinHost:
-		life, create.Uses = cmp.Or(life, joinTokenLife), cmp.Or(create.Uses, unlimitedUses)
+		life, create.Uses = cmp.Or(life, joinTokenLife), cmp.Or(create.Uses, view.UnlimitedUses)
 	case model.RoleJoinController:
 		life, create.Uses = cmp.Or(life, joinTokenLife), cmp.Or(create.Uses, 1)
 	case model.RoleOperator, model.RoleTenant:
@@ -201,32 +207,4 @@ func parseTasks(names []client.Task) (tasks model.Tasks, _ error) {
 		tasks |= task
 	}
 	return tasks, nil
-}
-
-func describeToken(st *store.View, t *model.Token) client.Token {
-	out := client.Token{ID: view.TokenID(t.ID), Name: t.Name, Role: frame.Roles[t.Role], ReadOnly: t.ReadOnly}
-	out.Independent, out.Suspended, out.MakerUnknown = t.Independent, t.Suspended, t.MakerUnknown
-	if t.Maker != 0 {
-		out.Parent = view.TokenID(t.Maker)
-	}
-	if t.Parent != 0 && t.Parent != t.Maker {
-		out.Guardian = view.TokenID(t.Parent)
-	}
-	for _, task := range t.Tasks.Names() {
-		out.Allow = append(out.Allow, client.Task(task))
-	}
-	for _, key := range t.Groups {
-		g := cmp.Or(st.Group(t.Tenant, model.GroupRef{ID: key}), &model.Group{Name: key.String()})
-		out.Groups, out.GroupNames = append(out.Groups, client.GroupID(key.String())), append(out.GroupNames, g.Name)
-	}
-	if t.Uses < unlimitedUses/2 {
-		out.UsesLeft = t.Uses
-	}
-	if t.Role == model.RoleTenant {
-		out.Tenant = client.TenantID(t.Tenant.String())
-	}
-	if t.Expires != 0 {
-		out.Expires = new(st.Calendar().Until(t.Expires).Time())
-	}
-	return out
 }

@@ -1,4 +1,4 @@
-import { get, hasToken, identity, keep, path, setToken } from "./api.js";
+import { get, hasToken, identity, keep, path, recall, setToken } from "./api.js";
 import { reopenDialog } from "./dialog.js";
 import { el, empty, form, input, link, muted, put } from "./dom.js";
 import { fleetPage } from "./fleet.js";
@@ -6,6 +6,7 @@ import { historyView } from "./history.js";
 import { rackPage } from "./hostmap.js";
 import { hostPage } from "./hosts.js";
 import { live } from "./live.js";
+import { beginLogin, finishLogin, isBackFromProvider, lastRule } from "./login.js";
 import { address, arrive } from "./place.js";
 import { searchBox, searchPage } from "./search.js";
 import { forgetSession, hasLink, inSession, takeLink, useLink } from "./session.js";
@@ -20,7 +21,7 @@ const usedLink = "That link has been used, or has expired. Run palisade console 
 
 const showTitle = () => (document.title = [main.querySelector("h1, h2")?.textContent, "Palisade"].filter(Boolean).join(" · "));
 
-function signOut(problem) {
+function signOut(problem, refused) {
   const doubts = allWrites().filter((write) => unanswered(write) || write.stage === "unknown").map((write) => el("li", {}, `${write.title}: this may or may not have been done, so look in the history.`));
   forgetSession();
   for (const part of [nav, search, account]) put(part);
@@ -29,14 +30,19 @@ function signOut(problem) {
     setToken(token);
     show();
   };
-  put(main, form({ class: "card sign-in" }, submit,
+  put(main, el("div", { class: "card sign-in" },
     el("h1", {}, "Sign in"),
-    el("p", { class: "muted" }, "Run ", el("code", {}, "palisade console"), ", or paste an operator's or a tenant's token. It stays in this tab."),
-    input("token", "Token", { type: "password", required: true }),
     problem && el("p", { class: "error", role: "alert" }, problem),
     doubts.length > 0 && el("ul", { class: "problems" }, doubts),
-    el("button", { class: "primary" }, "Sign in")));
-  main.querySelector("input").focus();
+    form({}, submit,
+      el("p", { class: "muted" }, "Run ", el("code", {}, "palisade console"), ", or paste an operator's or a tenant's token. It stays in this tab."),
+      input("token", "Token", { type: "password", required: true }),
+      el("button", { class: "primary" }, "Sign in")),
+    form({}, ({ rule }) => beginLogin(rule, refused).catch((error) => signOut(error.message)),
+      el("p", { class: "muted" }, "Or use your organisation's account, under the name that the operator has given you."),
+      input("rule", "Sign-in name", { required: true, value: address().query.login ?? lastRule() }),
+      el("button", {}, "Continue"))));
+  main.querySelector(main.querySelector("[name=rule]").value ? "[name=rule]" : "input").focus();
   showTitle();
 }
 
@@ -114,9 +120,15 @@ function follow() {
   show();
 }
 
+function whyEnded() {
+  if (inSession()) return "The session has ended, or its token has. Run palisade console for another.";
+  if (recall("logged-in")) return "Your sign-in has ended. Sign in again.";
+}
+
 addEventListener("drawn", showTitle);
 addEventListener("hashchange", follow);
-addEventListener("unauthorized", (event) => signOut(inSession() ? "The session has ended, or its token has. Run palisade console for another." : event.detail));
-if (!hasToken() && !hasLink()) signOut();
+addEventListener("unauthorized", (event) => signOut(whyEnded() ?? event.detail));
+if (isBackFromProvider()) await finishLogin().catch((error) => hasToken() || signOut(error.message, error.status === 403));
+else if (!hasToken() && !hasLink()) signOut();
 follow();
 resumeWrites();

@@ -1,19 +1,21 @@
 // A sign-in link holds a secret that works once. The tab trades it for a secret of its own making, which then serves as its token.
-import { call, hasToken, keep, ownToken, recall, setToken } from "./api.js";
+import { call, hasToken, keep, ownToken, path, recall, setToken } from "./api.js";
 
-const hex = (bytes) => [...new Uint8Array(bytes)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+export const hex = (bytes) => [...new Uint8Array(bytes)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+export const sha256 = (text) => crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
+export const newSecret = () => `pal_${hex(crypto.getRandomValues(new Uint8Array(24)))}`;
 
 export const inSession = () => Boolean(recall("session"));
 export const hasLink = () => Boolean(recall("link"));
 
 // takeLink keeps both secrets before anything is sent, so that a reload or a lost answer does not waste the link.
-export const takeLink = (link) => keep("link", { link, secret: `pal_${hex(crypto.getRandomValues(new Uint8Array(24)))}` });
+export const takeLink = (link) => keep("link", { link, secret: newSecret() });
 
 // useLink reports whether the link was good. It throws if the controller cannot say yet.
 export async function useLink() {
   const { link, secret } = recall("link");
   const refused = (error) => (error.status === 401 ? false : Promise.reject(error));
-  const body = { secret_sha256: hex(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(secret))) };
+  const body = { secret_sha256: hex(await sha256(secret)) };
   // If the link has been used, that may have been by this tab.
   const good = (await call("POST", "/session", { body, token: link }).catch(refused)) || (await call("GET", "/whoami", { token: secret }).catch(refused));
   if (!good || recall("link")?.secret !== secret) return false;
@@ -26,6 +28,7 @@ export async function useLink() {
 // forgetSession leaves nothing of the user in the tab. If the controller is not told, the session lapses by itself, and nobody has its secret.
 export function forgetSession() {
   if (inSession() && hasToken()) call("DELETE", "/session", { token: ownToken() }).catch(() => {});
+  if (recall("logged-in") && hasToken()) call("DELETE", path`/tokens/${recall("logged-in")}`, { token: ownToken() }).catch(() => {});
   dispatchEvent(new Event("signedout"));
   sessionStorage.clear();
 }

@@ -167,6 +167,8 @@ func (w *write) dispatch(c *Command) *model.Error {
 		return w.revokeToken(c.RevokeToken)
 	case c.SessionStep != nil:
 		return w.stepSession(c.SessionStep)
+	case c.SignIn != nil:
+		return w.signIn(c.SignIn)
 	case c.OpenConsole != nil:
 		return w.openConsole(c.OpenConsole)
 	case c.RootToken != nil:
@@ -280,6 +282,7 @@ func (w *write) restore(r *Restore) *model.Error {
 	w.forgetSnapshotsUnderWay()
 	w.softenSweeps()
 	w.endAllSessions()
+	w.forgetIdentities(true)
 	w.restAll()
 	w.doubtFloating()
 	w.beginCensus(backup)

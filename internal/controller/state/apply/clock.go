@@ -29,6 +29,9 @@ func (w *write) readClock(c *Command) {
 	if k.Stopped != 0 {
 		w.restartRests(k.Stopped)
 		w.Settings().UnsettledAt = w.at
+		if w.Settings().ForgetsIdentities {
+			w.forgetIdentities(false)
+		}
 	}
 	k.Reached, k.Stopped = max(k.Reached, at), 0
 }

@@ -78,6 +78,9 @@ type Command struct {
 	DeleteSnapshot *DeleteSnapshot `cbor:"422,keyasint,omitempty"`
 	OpenConsole    *OpenConsole    `cbor:"410,keyasint,omitempty"`
 
+	// Only a sign-in rule issues this, and it issues nothing else.
+	SignIn *SignIn `cbor:"1360,keyasint,omitzero"`
+
 	// A join token of the matching role may issue these.
 	EnrolHost     *EnrolHost        `cbor:"12,keyasint,omitempty"`
 	PutController *model.Controller `cbor:"13,keyasint,omitempty"` // or no actor: a controller describing itself
@@ -190,6 +193,8 @@ type CreateToken struct {
 	// ExactLife refuses a Life that would outlast the actor. Without it, the token then ends with the actor.
 	ExactLife   bool `cbor:"9,keyasint,omitempty"`
 	Independent bool `cbor:"10,keyasint,omitempty"` // see Token
+
+	SignIn *model.SignInRule `cbor:"1360,keyasint,omitzero"`
 }
 
 // RevokeToken deletes a token.

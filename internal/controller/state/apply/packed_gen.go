@@ -90,7 +90,8 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 	has1 |= pack.Bit(x.BeginChores != nil, 59)
 	has1 |= pack.Bit(x.SetAPICertificate != nil, 60)
 	has1 |= pack.Bit(x.RunSchedules != nil, 61)
-	has1 |= pack.Bit(x.CutPowerOnDisk != 0, 62)
+	has1 |= pack.Bit(x.SignIn != nil, 62)
+	has1 |= pack.Bit(x.CutPowerOnDisk != 0, 63)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = appendPackedModelRequestID(b, &x.Request)
@@ -288,13 +289,16 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 		b = appendPackedRunSchedules(b, &(*x.RunSchedules))
 	}
 	if has1&(1<<62) != 0 {
+		b = appendPackedSignIn(b, &(*x.SignIn))
+	}
+	if has1&(1<<63) != 0 {
 		b = pack.AppendNumber(b, uint64(x.CutPowerOnDisk))
 	}
 	return b
 }
 
 func readPackedCommand(r *pack.Reader, x *Command) {
-	has1 := r.Mask(63)
+	has1 := r.Mask(64)
 	if has1&(1<<0) != 0 {
 		readPackedModelRequestID(r, &x.Request)
 	}
@@ -539,6 +543,10 @@ func readPackedCommand(r *pack.Reader, x *Command) {
 		readPackedRunSchedules(r, &(*x.RunSchedules))
 	}
 	if has1&(1<<62) != 0 {
+		x.SignIn = new(SignIn)
+		readPackedSignIn(r, &(*x.SignIn))
+	}
+	if has1&(1<<63) != 0 {
 		x.CutPowerOnDisk = id.Disk(r.Number())
 	}
 }
@@ -892,6 +900,7 @@ func appendPackedCreateToken(b []byte, x *CreateToken) []byte {
 	has1 |= pack.Bit(bool(x.ExactLife), 8)
 	has1 |= pack.Bit(bool(x.Independent), 9)
 	has1 |= pack.Bit(x.Life != 0, 10)
+	has1 |= pack.Bit(x.SignIn != nil, 11)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendText(b, x.Name)
@@ -920,11 +929,14 @@ func appendPackedCreateToken(b []byte, x *CreateToken) []byte {
 	if has1&(1<<10) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Life))
 	}
+	if has1&(1<<11) != 0 {
+		b = appendPackedModelSignInRule(b, &(*x.SignIn))
+	}
 	return b
 }
 
 func readPackedCreateToken(r *pack.Reader, x *CreateToken) {
-	has1 := r.Mask(11)
+	has1 := r.Mask(12)
 	if has1&(1<<0) != 0 {
 		x.Name = string(r.Text())
 	}
@@ -953,6 +965,10 @@ func readPackedCreateToken(r *pack.Reader, x *CreateToken) {
 	x.Independent = has1&(1<<9) != 0
 	if has1&(1<<10) != 0 {
 		x.Life = time.Duration(r.Number())
+	}
+	if has1&(1<<11) != 0 {
+		x.SignIn = new(model.SignInRule)
+		readPackedModelSignInRule(r, &(*x.SignIn))
 	}
 }
 
@@ -2334,6 +2350,58 @@ func readPackedRunSchedules(r *pack.Reader, x *RunSchedules) {
 	x.Watched = has1&(1<<0) != 0
 }
 
+func appendPackedSignIn(b []byte, x *SignIn) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.Identity != [32]byte{}, 0)
+	has1 |= pack.Bit(x.Age != 0, 1)
+	has1 |= pack.Bit(x.Left != 0, 2)
+	has1 |= pack.Bit(x.Name != "", 3)
+	has1 |= pack.Bit(x.Subject != "", 4)
+	has1 |= pack.Bit(x.Hash != [32]byte{}, 5)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = append(b, x.Identity[:]...)
+	}
+	if has1&(1<<1) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Age))
+	}
+	if has1&(1<<2) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Left))
+	}
+	if has1&(1<<3) != 0 {
+		b = pack.AppendText(b, x.Name)
+	}
+	if has1&(1<<4) != 0 {
+		b = pack.AppendText(b, x.Subject)
+	}
+	if has1&(1<<5) != 0 {
+		b = append(b, x.Hash[:]...)
+	}
+	return b
+}
+
+func readPackedSignIn(r *pack.Reader, x *SignIn) {
+	has1 := r.Mask(6)
+	if has1&(1<<0) != 0 {
+		copy(x.Identity[:], r.Take(32))
+	}
+	if has1&(1<<1) != 0 {
+		x.Age = time.Duration(r.Number())
+	}
+	if has1&(1<<2) != 0 {
+		x.Left = time.Duration(r.Number())
+	}
+	if has1&(1<<3) != 0 {
+		x.Name = string(r.Text())
+	}
+	if has1&(1<<4) != 0 {
+		x.Subject = string(r.Text())
+	}
+	if has1&(1<<5) != 0 {
+		copy(x.Hash[:], r.Take(32))
+	}
+}
+
 func appendPackedModelBackupPoint(b []byte, x *model.BackupPoint) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Version != 0, 0)
@@ -2974,6 +3042,77 @@ func readPackedModelScope(r *pack.Reader, x *model.Scope) {
 	}
 	if has1&(1<<2) != 0 {
 		x.Tasks = model.Tasks(r.Number())
+	}
+}
+
+func appendPackedModelSignInRule(b []byte, x *model.SignInRule) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.Issuer != "", 0)
+	has1 |= pack.Bit(x.IssuerCA != "", 1)
+	has1 |= pack.Bit(x.ClientID != "", 2)
+	has1 |= pack.Bit(x.ClientSecret != "", 3)
+	has1 |= pack.Bit(len(x.Claims) > 0, 4)
+	has1 |= pack.Bit(len(x.Scopes) > 0, 5)
+	has1 |= pack.Bit(x.Life != 0, 6)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendText(b, x.Issuer)
+	}
+	if has1&(1<<1) != 0 {
+		b = pack.AppendText(b, x.IssuerCA)
+	}
+	if has1&(1<<2) != 0 {
+		b = pack.AppendText(b, x.ClientID)
+	}
+	if has1&(1<<3) != 0 {
+		b = pack.AppendText(b, x.ClientSecret)
+	}
+	if has1&(1<<4) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.Claims)))
+		for i2 := range x.Claims {
+			b = appendPackedModelClaim(b, &x.Claims[i2])
+		}
+	}
+	if has1&(1<<5) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.Scopes)))
+		for i3 := range x.Scopes {
+			b = pack.AppendText(b, x.Scopes[i3])
+		}
+	}
+	if has1&(1<<6) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Life))
+	}
+	return b
+}
+
+func readPackedModelSignInRule(r *pack.Reader, x *model.SignInRule) {
+	has1 := r.Mask(7)
+	if has1&(1<<0) != 0 {
+		x.Issuer = string(r.Text())
+	}
+	if has1&(1<<1) != 0 {
+		x.IssuerCA = string(r.Text())
+	}
+	if has1&(1<<2) != 0 {
+		x.ClientID = string(r.Text())
+	}
+	if has1&(1<<3) != 0 {
+		x.ClientSecret = string(r.Text())
+	}
+	if has1&(1<<4) != 0 {
+		x.Claims = make([]model.Claim, r.Count(1))
+		for i2 := range x.Claims {
+			readPackedModelClaim(r, &x.Claims[i2])
+		}
+	}
+	if has1&(1<<5) != 0 {
+		x.Scopes = make([]string, r.Count(1))
+		for i3 := range x.Scopes {
+			x.Scopes[i3] = string(r.Text())
+		}
+	}
+	if has1&(1<<6) != 0 {
+		x.Life = time.Duration(r.Number())
 	}
 }
 
@@ -4791,6 +4930,30 @@ func readPackedChangeDeleteList(r *pack.Reader, x *change.DeleteList) {
 	}
 }
 
+func appendPackedModelClaim(b []byte, x *model.Claim) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.Name != "", 0)
+	has1 |= pack.Bit(x.Pattern != "", 1)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendText(b, x.Name)
+	}
+	if has1&(1<<1) != 0 {
+		b = pack.AppendText(b, x.Pattern)
+	}
+	return b
+}
+
+func readPackedModelClaim(r *pack.Reader, x *model.Claim) {
+	has1 := r.Mask(2)
+	if has1&(1<<0) != 0 {
+		x.Name = string(r.Text())
+	}
+	if has1&(1<<1) != 0 {
+		x.Pattern = string(r.Text())
+	}
+}
+
 func appendPackedVmRepositoryStatus(b []byte, x *vm.RepositoryStatus) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Version != 0, 0)
@@ -5274,6 +5437,7 @@ var (
 		CreateSnapshot    *CreateSnapshot
 		DeleteSnapshot    *DeleteSnapshot
 		OpenConsole       *OpenConsole
+		SignIn            *SignIn
 		EnrolHost         *EnrolHost
 		PutController     *model.Controller
 		RemoveController  *RemoveController
@@ -5460,6 +5624,7 @@ var (
 		Life        time.Duration
 		ExactLife   bool
 		Independent bool
+		SignIn      *model.SignInRule
 	}(CreateToken{})
 	_ = struct {
 		ReadOnly bool
@@ -5796,6 +5961,14 @@ var (
 		Watched bool
 	}(RunSchedules{})
 	_ = struct {
+		Identity [32]byte
+		Age      time.Duration
+		Left     time.Duration
+		Name     string
+		Subject  string
+		Hash     [32]byte
+	}(SignIn{})
+	_ = struct {
 		Version id.Version
 		Taken   model.Time
 	}(model.BackupPoint{})
@@ -5828,6 +6001,19 @@ var (
 		Session id.Session
 		Token   id.Token
 	}(rollout.Return{})
+	_ = struct {
+		Issuer       string
+		IssuerCA     string
+		ClientID     string
+		ClientSecret string
+		Claims       []model.Claim
+		Scopes       []string
+		Life         time.Duration
+	}(model.SignInRule{})
+	_ = struct {
+		Name    string
+		Pattern string
+	}(model.Claim{})
 	_ = struct {
 		_               struct{}
 		VMs             *int
@@ -6029,4 +6215,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xe1ff84aa
+const PackedLayout = 0x2494909d

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -27,6 +28,11 @@ func (c *Command) Check() *model.Error {
 		}
 	case c.DefaultBlocks != nil:
 		return c.DefaultBlocks.check()
+	case c.CreateToken != nil && c.CreateToken.SignIn != nil:
+		if strings.TrimSpace(c.CreateToken.Name) == "" {
+			return model.Refuse(model.CodeInvalid, "name", "a sign-in rule needs a name, by which people sign in")
+		}
+		return model.Refusal(change.CleanName(c.CreateToken.Name, id.ParseAPIToken))
 	case c.CreateToken != nil:
 		return model.Refusal(model.CleanText("name", c.CreateToken.Name, model.MaxNameLength))
 	case c.CreateTenant != nil:

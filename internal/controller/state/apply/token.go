@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,7 @@ func Authorise(s *store.View, c *Command, now model.Time) (*model.Token, *model.
 		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.DefaultLimits != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
 		c.DecideNetwork != nil, c.SetNetwork != nil, c.DefaultBlocks != nil, c.OpenConsole != nil, c.CutPowerOnDisk != 0, c.AcceptDisk != 0,
-		c.AddImage != nil, c.RemoveImage != nil, c.SetAPICertificate != nil, c.StartClock != 0, c.Settle != nil, c.RootToken != nil, c.SessionStep != nil, c.Resume != nil)
+		c.AddImage != nil, c.RemoveImage != nil, c.SetAPICertificate != nil, c.StartClock != 0, c.Settle != nil, c.RootToken != nil, c.SessionStep != nil, c.Resume != nil, c.SignIn != nil)
 	if kinds != 1 {
 		return nil, model.Refuse(model.CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
 	}
@@ -36,12 +37,16 @@ func Authorise(s *store.View, c *Command, now model.Time) (*model.Token, *model.
 		return nil, model.Refuse(model.CodeUnauthenticated, "", "the token is unknown, revoked or expired; ask for a new one")
 	}
 	// A suspended tenant can still shut out a token that has leaked, and sign in to read.
-	if err := s.CheckNotSuspended(t); err != nil && c.Settle == nil && c.RevokeToken == nil && c.SessionStep == nil {
+	if err := s.CheckNotSuspended(t); err != nil && c.Settle == nil && c.RevokeToken == nil && c.SessionStep == nil && c.SignIn == nil {
 		return t, err
 	}
 	switch {
 	case c.RootToken != nil:
 		return nil, model.Refuse(model.CodeForbidden, "", "only root on a controller can do this")
+	case (c.SignIn != nil) != (t.SignIn != nil):
+		return nil, model.Refuse(model.CodeForbidden, "", "only a sign-in rule signs anybody in, and it does nothing else")
+	case c.SignIn != nil:
+		return t, nil
 	case t.Role == model.RoleOperator, c.Settle != nil,
 		t.Role == model.RoleTenant && (c.Change != nil || c.OpenConsole != nil || c.CreateToken != nil || c.RevokeToken != nil),
 		t.Role == model.RoleTenant && (c.CreateSnapshot != nil || c.DeleteSnapshot != nil || c.DeleteDisk != nil && c.DeleteDisk.Tenant != 0 || c.SessionStep != nil),
@@ -88,26 +93,29 @@ func (w *write) createToken(c *CreateToken) *model.Error {
 		return model.Refuse(model.CodeInvalid, "uses", "a join token needs at least one use, and no other token counts uses")
 	}
 
-	if err := w.CheckNewSecret(c.Tenant, c.Hash); err != nil {
+	if err := cmp.Or(w.checkScope(c), w.checkSignInRule(c, name), w.checkRoomForToken(c.Tenant, c.Hash)); err != nil {
 		return err
 	}
-	if err := w.checkScope(c); err != nil {
-		return err
-	}
-	held, limit := w.TokensOwnedBy(c.Tenant), model.MaxTokens
-	if c.Tenant == id.Fleet {
-		limit = model.MaxFleetTokens
-	}
-	expired := slices.DeleteFunc(slices.Clone(held), func(t *model.Token) bool { return !t.Expired(w.at) })
-	if len(held)-len(expired) >= limit {
-		return model.Refuse(model.CodeQuota, "", "there are %d tokens already, which is the limit; revoke one first", limit)
-	}
-	t := w.mintToken(model.Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Maker: c.Parent, Parent: c.Parent, Scope: c.Scope, Independent: c.Independent})
+	t := w.mintToken(model.Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Maker: c.Parent, Parent: c.Parent, Scope: c.Scope, Independent: c.Independent, SignIn: c.SignIn})
 	what := "create " + t.String()
 	if t.Independent {
 		what += ", which does not descend from its maker"
 	}
 	w.record(t.Tenant, what)
+	return nil
+}
+
+func (w *write) checkRoomForToken(owner id.Tenant, hash [32]byte) *model.Error {
+	if err := w.CheckNewSecret(owner, hash); err != nil {
+		return err
+	}
+	limit := model.MaxTokens
+	if owner == id.Fleet {
+		limit = model.MaxFleetTokens
+	}
+	if working := slices.DeleteFunc(w.TokensOwnedBy(owner), func(t *model.Token) bool { return t.Expired(w.at) }); len(working) >= limit {
+		return model.Refuse(model.CodeQuota, "", "there are %d tokens already, which is the limit; revoke one first", limit)
+	}
 	return nil
 }
 
@@ -130,7 +138,7 @@ func (w *write) createRootToken(c *RootToken) *model.Error {
 	case t == nil:
 		t = w.mintToken(model.Token{Name: name, Role: model.RoleOperator, Hash: c.Hash})
 		w.record(id.Fleet, fmt.Sprintf("create %s for root on controller %s", t, model.Shown(c.Controller)))
-	case t.Role != model.RoleOperator || t.Parent != 0 || t.Name != name: // else this is a retry
+	case t.Role != model.RoleOperator || t.Parent != 0 || t.SignIn != nil || t.Name != name: // else this is a retry
 		return model.Refuse(model.CodeConflict, "", "a token with that secret exists")
 	}
 	w.result.Token = t.ID

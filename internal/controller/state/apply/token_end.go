@@ -27,7 +27,7 @@ func (w *write) revokeToken(c *RevokeToken) *model.Error {
 		return model.Refuse(model.CodeConflict, "token", "the token that you are using was made by %s, and would go with it; ask to keep its children, or use it to revoke itself", t.ID)
 	}
 	lasting := func(other *model.Token) bool {
-		return other.Role == model.RoleOperator && other.Expires == 0 && !other.Limited() && !other.Suspended && !slices.Contains(gone, other)
+		return other.Role == model.RoleOperator && other.Expires == 0 && !other.Limited() && other.SignIn == nil && !other.Suspended && !slices.Contains(gone, other)
 	}
 	if t.Role == model.RoleOperator && !slices.ContainsFunc(w.TokensOwnedBy(id.Fleet), lasting) {
 		if len(gone) > 1 {

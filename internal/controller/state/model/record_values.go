@@ -134,6 +134,7 @@ func (t *Token) Values(cal Calendar) Values {
 	out := Values{"role": string(t.Role), "groups": Joined(t.Groups), "sessions": Joined(sessions)}
 	out.Flag("read_only", t.ReadOnly)
 	out.Text("allow", t.Tasks.String())
+	t.SignIn.AddValues(out)
 	out.Flag("independent", t.Independent)
 	out.Flag("suspended", t.Suspended)
 	out.Flag("maker_unknown", t.MakerUnknown)

@@ -45,9 +45,9 @@ func (t *Token) Hashes() [][32]byte {
 	return all
 }
 
-// AnswersTo reports whether a secret is the token's own, or that of one of its present sessions.
+// AnswersTo reports whether a secret is the token's own, or that of one of its present sessions. A sign-in rule answers to none.
 func (t *Token) AnswersTo(hash [32]byte, now Time) bool {
-	return t.Hash == hash || slices.ContainsFunc(t.Sessions, func(s Session) bool { return s.Hash == hash && now < s.Expires })
+	return t.Hash == hash && t.SignIn == nil || slices.ContainsFunc(t.Sessions, func(s Session) bool { return s.Hash == hash && now < s.Expires })
 }
 
 // UnusedLink returns the index of the session that a link can still begin, or -1.

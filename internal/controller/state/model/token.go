@@ -45,6 +45,8 @@ type Token struct {
 	MakerUnknown bool `cbor:"13,keyasint,omitempty"`
 	// Sessions are in the order in which their links were made.
 	Sessions []Session `cbor:"480,keyasint,omitempty"`
+	// SignIn makes it a rule, which is known by its Name.
+	SignIn *SignInRule `cbor:"1360,keyasint,omitzero"`
 }
 
 // HashToken returns what is stored of a secret. Secrets are long and random,
@@ -63,6 +65,9 @@ func (t *Token) Caps(wanted Time) Time {
 }
 
 func (t *Token) String() string {
+	if t.SignIn != nil {
+		return fmt.Sprintf("sign-in rule %s (%s) for the role %s", t.ID, t.Name, t.Role)
+	}
 	if t.Name == "" {
 		return fmt.Sprintf("%s token %s", t.Role, t.ID)
 	}

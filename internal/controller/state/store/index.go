@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -30,6 +31,9 @@ func (s *Txn) StoreToken(t *model.Token) {
 	for _, hash := range t.Hashes() {
 		s.tokenHashes.Set(s.gen, hash, t)
 	}
+	if t.SignIn != nil {
+		s.signIns.rules.Set(s.gen, fold.Text(t.Name), t)
+	}
 	s.ownedTokens.Add(s.gen, ownedToken{t.Tenant, t.ID})
 }
 
@@ -43,6 +47,9 @@ func (s *Txn) DropToken(t *model.Token) {
 	}
 	for _, hash := range t.Hashes() {
 		s.tokenHashes.Delete(s.gen, hash)
+	}
+	if t.SignIn != nil {
+		s.signIns.rules.Delete(s.gen, fold.Text(t.Name))
 	}
 	s.ownedTokens.Delete(s.gen, ownedToken{t.Tenant, t.ID})
 }

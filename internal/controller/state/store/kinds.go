@@ -66,6 +66,7 @@ var Kinds = []Kind{
 			return sumsOf(s.tokens.Values(), func(t *model.Token) fingerprint.Sum { return fingerprint.Of(t) })
 		},
 	},
+	&kind[model.SpentIdentity]{key: 1360, name: "spent identities", all: (*View).AllSpentIdentities, put: (*Txn).StoreSpentIdentity},
 	listKind(9, "retired secrets", func(s *View) *cow.Map[id.Tenant, []SecretMark] { return &s.retired }),
 	&kind[model.Floating]{
 		key: 10, name: "floating addresses", all: (*View).AllFloating, put: (*Txn).StoreFloating,

@@ -65,6 +65,7 @@ type tenancy struct {
 	snapshots  diskSnapshots
 	lists      addressLists
 	schedules  schedules
+	signIns    signIns
 
 	// The rest is indexes.
 	tenantNames cow.Sorted[string, id.Tenant]

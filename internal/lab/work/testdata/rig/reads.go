@@ -44,11 +44,11 @@ var queries = map[string][]string{
 // statuses has the answers other than 200. The tenant has no real guest, so it is refused whatever needs one.
 var statuses = map[string]int{
 	"health": 204, "ready": 204,
-	"export-disk": 422, "export-kept-disk": 404, "get-api-certificate": 404, "get-snapshot": 404, "get-snapshot-repository": 404, "open-console": 409,
+	"begin-login": 404, "export-disk": 422, "export-kept-disk": 404, "get-api-certificate": 404, "get-snapshot": 404, "get-snapshot-repository": 404, "open-console": 409,
 }
 
 // writes are the routes that a read-only token may call though they change something.
-var writes = []string{"revoke-token", "create-sign-in-link", "sign-in", "sign-out"}
+var writes = []string{"revoke-token", "create-sign-in-link", "sign-in", "sign-out", "login"}
 
 func changes() map[string]any {
 	of := func(n int, edit func(int) client.Edit) any { return client.ChangeRequest{Edits: many(n, edit)} }
