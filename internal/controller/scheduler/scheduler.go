@@ -383,7 +383,7 @@ func (s *Scheduler) drop(now time.Time, t *Ticket, outcome Outcome) {
 func (s *Scheduler) vacate(now time.Time, t *Ticket, applied bool) {
 	w := &s.window
 	stood := now.Sub(w.workedAt)
-	trip := w.measure(now, t, s.queued() > 0)
+	trip := w.measure(now, t)
 	trip.load, trip.own = max(s.load(), t.ahead), max(t.flow.parent.parent.load, t.ownAhead)
 	trip.elsewhere, trip.backlog = part(s.usage.elsewhere, trip.took), s.recovery.active(now)
 	w.adapt(now, trip)

@@ -40,7 +40,7 @@ type window struct {
 	line, idle time.Duration
 	// path is the mean of the rest of writes' times, and jitter their mean deviation.
 	path, jitter time.Duration
-	// quickest is the least of those times. It rises slowly while no write waits here.
+	// quickest is the least of those times since a write was last alone in the log.
 	quickest time.Duration
 	// runQueue is how long input last waited for a processor.
 	runQueue time.Duration
@@ -69,8 +69,8 @@ func newWindow(processors int) window {
 	return window{whole: restWindow, part: ownWindow, processors: max(processors, 1)}
 }
 
-// measure takes a write that has ended. lined says that others wait for the log.
-func (w *window) measure(now time.Time, t *Ticket, lined bool) trip {
+// measure takes a write that has ended.
+func (w *window) measure(now time.Time, t *Ticket) trip {
 	tr := trip{cost: t.logCost(), took: now.Sub(t.started), idle: w.idle - t.idleBefore}
 	tr.line = min(w.line, tr.took)
 	if behind := now.Sub(t.applied) - 2*timing.Beat; behind > tr.line { // the leader's word takes about so long to come
@@ -82,11 +82,9 @@ func (w *window) measure(now time.Time, t *Ticket, lined bool) trip {
 	off, weight := tr.took-tr.line-w.path, float64(tr.cost)/float64(tr.cost+2*t.ahead)
 	w.jitter += time.Duration(float64(off.Abs()-w.jitter) * weight / 4)
 	w.path += time.Duration(float64(off) * weight)
-	switch path := tr.took - tr.line; {
-	case path < w.quickest, t.ahead == 0 && !w.workedAt.After(t.started): // it was alone, and no later write overtook it
+	alone := t.ahead == 0 && !w.workedAt.After(t.started) // no later write overtook it
+	if path := tr.took - tr.line; alone || path < w.quickest {
 		w.quickest = path
-	case !lined:
-		w.quickest += time.Duration(float64(path-w.quickest) * weight / 8)
 	}
 	return tr
 }

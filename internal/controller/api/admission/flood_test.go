@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -26,7 +27,7 @@ func (h *holder) holds(r Request) bool {
 	return time.Now().Before(h.until[heldKind{r.Tenant, r.Revokes, r.Swaps}])
 }
 
-func (h *holder) note(r Request, held Held) {
+func (h *holder) note(r Request, held scheduler.Hold) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if held.For > 0 {

@@ -159,8 +159,8 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 	return wait
 }
 
-// write returns the refusal for overload, if it got one.
-func (p *plant) write(r Request, c *tally) (_ Held, refused bool) {
+// write returns the hold of a refusal for overload, if it got one.
+func (p *plant) write(r Request, c *tally) (_ scheduler.Hold, refused bool) {
 	began := time.Now()
 	var ticket *scheduler.Ticket
 	var err error
@@ -205,7 +205,8 @@ func (p *plant) write(r Request, c *tally) (_ Held, refused bool) {
 			c.refusedRevocations++
 		}
 	}
-	return errors.AsType[Held](err)
+	held, refused := errors.AsType[Held](err)
+	return held.Hold, refused
 }
 
 // offer sends requests at an even rate, whatever becomes of them.
