@@ -44,28 +44,42 @@ func (v *View) setLoading(now time.Time, a *wire.Ack) bool {
 }
 
 // loads finds the hosts that are loading a tenant, among the thousands that may be loading others.
+// Those that have shed it are listed apart too, since thousands may be loading it for whom no grant waits.
 type loads struct {
-	hosts   map[id.Tenant]map[slot]struct{}
-	tenants map[slot][]id.Tenant
+	hosts, shed hostsByTenant
+	tenants     map[slot][]id.Tenant
 }
 
-func newLoads() loads { return loads{map[id.Tenant]map[slot]struct{}{}, map[slot][]id.Tenant{}} }
+type hostsByTenant map[id.Tenant]map[slot]struct{}
+
+func (h hostsByTenant) add(tenant id.Tenant, s slot) {
+	if h[tenant] == nil {
+		h[tenant] = map[slot]struct{}{}
+	}
+	h[tenant][s] = struct{}{}
+}
+
+func (h hostsByTenant) remove(tenant id.Tenant, s slot) {
+	if delete(h[tenant], s); len(h[tenant]) == 0 {
+		delete(h, tenant)
+	}
+}
+
+func newLoads() loads { return loads{hostsByTenant{}, hostsByTenant{}, map[slot][]id.Tenant{}} }
 
 // index replaces what is known of a host.
 func (ls loads) index(s slot, views []View) {
 	for _, tenant := range ls.tenants[s] {
-		delete(ls.hosts[tenant], s)
-		if len(ls.hosts[tenant]) == 0 {
-			delete(ls.hosts, tenant)
-		}
+		ls.hosts.remove(tenant, s)
+		ls.shed.remove(tenant, s)
 	}
 	delete(ls.tenants, s)
 	for i := range views {
 		for _, l := range views[i].loading {
-			if ls.hosts[l.tenant] == nil {
-				ls.hosts[l.tenant] = map[slot]struct{}{}
+			ls.hosts.add(l.tenant, s)
+			if ls.tenants[s] = append(ls.tenants[s], l.tenant); l.shed {
+				ls.shed.add(l.tenant, s)
 			}
-			ls.hosts[l.tenant][s], ls.tenants[s] = struct{}{}, append(ls.tenants[s], l.tenant)
 		}
 	}
 }
@@ -91,12 +105,16 @@ func (t *Tracker) restores(tenant id.Tenant) bool {
 // But the VMs of a tenant that it has shed are running, as are those that it kept off the network through a restore's hold. Those loads are awaited to the end.
 func (t *Tracker) loaders(of id.Tenant, version id.Version) iter.Seq[slot] {
 	return func(yield func(slot) bool) {
+		among := t.loads.shed
+		if t.restores(of) {
+			among = t.loads.hosts
+		}
 		for _, tenant := range [...]id.Tenant{of, id.Fleet} {
 			holds := func(v View) bool {
 				i := v.load(tenant)
-				return i >= 0 && (v.loading[i].shed || (v.Leased || v.ID.Joined() < version) && t.restores(of))
+				return i >= 0 && (v.loading[i].shed || t.restores(of) && (v.Leased || v.ID.Joined() < version))
 			}
-			for s := range t.loads.hosts[tenant] {
+			for s := range among[tenant] {
 				if t.hosts[s].hadTenant(of, version) && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {
 					return
 				}

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/rollout/loads.go
     old: |
-      (v.loading[i].shed || (v.Leased
+      (v.loading[i].shed || t.restores(of)
     new: |
-      ((v.Leased
+      (t.restores(of)
