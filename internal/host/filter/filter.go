@@ -45,6 +45,9 @@ type Meter interface {
 	Limit(id.VM, flow.Bandwidth) error
 }
 
+// LargeEdit is the size from which an edit is worth preparing.
+const LargeEdit = 16 << 10
+
 // Preparer is a Filter that would hold up other tenants if it loaded or edited a large one within Apply.
 type Preparer interface {
 	// Prepare does most of the work of a later Load of the tenant, with no effect on packets.

@@ -7,57 +7,112 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
-
-// largeEdit is the size from which an edit is worth staging.
-const largeEdit = 16 << 10
 
 // staged is an edit whose trees were built beside other updates. They hold until the tenant's next edit.
 type staged struct {
 	ops   []byte
 	floor id.Version
 	lists ruleLists
+	// next is nil, or a successor of the tenant's store that has the trees already, at roots.
+	next  *store
+	roots []uint32
 }
 
 type ruleLists []ruleList
 
-// Stage builds an edit's trees, and holds up updates only to copy the rules that it starts from.
+// Stage does most of an edit's work. It holds up no update but one of the same tenant, and that only while it reads the store.
 func (t *Tables) Stage(e policy.Edit) {
-	if len(e.Ops) < largeEdit {
+	if len(e.Ops) < filter.LargeEdit {
 		return
 	}
 	s := &staged{ops: e.Ops, lists: listsOf(e.Ops)}
 	t.editing.Lock()
 	tenant := t.tenants[e.Tenant]
-	if tenant == nil {
-		t.editing.Unlock()
+	t.editing.Unlock()
+	var edits uint64
+	started := tenant != nil && tenant.unlessClosed(func() {
+		edits, s.floor = tenant.edits, max(tenant.floor, e.Floor)
+		s.lists.start(tenant.store)
+	})
+	if !started {
 		return
 	}
-	edits := tenant.edits
-	s.floor = max(tenant.floor, e.Floor)
-	s.lists.start(tenant.store)
-	t.editing.Unlock()
-
 	s.lists.build(s.floor)
-	t.editing.Lock()
-	defer t.editing.Unlock()
-	if tenant.edits == edits {
-		tenant.staged = s
-	}
+	tenant.unlessClosed(func() {
+		if tenant.edits == edits {
+			s.fill(tenant.store)
+			tenant.unstage()
+			tenant.staged = s
+		}
+	})
 }
 
-// trees returns the lists that an edit leaves, which it builds unless they were staged.
+// unlessClosed calls a function that reads the store beside updates, and reports whether it did.
+func (t *tenant) unlessClosed(read func()) bool {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	if !t.closed {
+		read()
+	}
+	return !t.closed
+}
+
+// fill makes the store's successor, if the trees would move the store or are a good part of it. If it cannot, the edit says why.
+func (s *staged) fill(old *store) {
+	cells := s.lists.cells()
+	if old.fits(len(s.lists), cells) && cells < int(old.header().Used)/8 {
+		return
+	}
+	replaced := make([]bool, old.header().Used)
+	for i := range s.lists {
+		replaced[old.find(s.lists[i].key)] = true
+	}
+	next, err := old.successor(len(s.lists), cells, func(k layout.Key, n uint32) bool { return !replaced[n] && old.needs(k, n) })
+	if err != nil {
+		return
+	}
+	for i := range s.lists {
+		s.roots = append(s.roots, next.header().Used)
+		_ = next.put(s.lists[i].key, s.lists[i].tree) // there is space
+	}
+	s.next, s.lists = next, nil
+}
+
+func (t *tenant) unstage() {
+	if t.staged != nil && t.staged.next != nil {
+		t.staged.next.close()
+	}
+	t.staged = nil
+}
+
+// trees returns the lists that an edit has yet to put in the store. It builds them unless they were staged.
 func (t *tenant) trees(ops []byte) ruleLists {
 	s := t.staged
-	t.staged, t.edits = nil, t.edits+1
-	if s != nil && s.floor <= t.floor && bytes.Equal(s.ops, ops) {
-		return s.lists
+	t.edits++
+	if s == nil || s.floor > t.floor || !bytes.Equal(s.ops, ops) {
+		t.unstage()
+		lists := listsOf(ops)
+		lists.start(t.store)
+		lists.build(t.floor)
+		return lists
 	}
-	lists := listsOf(ops)
-	lists.start(t.store)
-	lists.build(t.floor)
-	return lists
+	if t.staged = nil; s.next != nil {
+		t.moveTo(s.next)
+		for _, root := range s.roots {
+			at[layout.Record](t.store, root).Update = t.update
+		}
+	}
+	return s.lists
+}
+
+func (lists ruleLists) cells() (n int) {
+	for i := range lists {
+		n += len(lists[i].tree)
+	}
+	return n
 }
 
 // listsOf gathers the edits of each list by sorting. A swap of an address list touches a shelf for nearly every entry, which a map would make costly.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
@@ -20,7 +21,7 @@ import (
 func TestMain(m *testing.M) { namespacetest.Main(m) }
 
 // newTables returns tables that no program reads.
-func newTables(t *testing.T) *Tables {
+func newTables(t testing.TB) *Tables {
 	inner := &ebpf.MapSpec{Type: ebpf.Array, KeySize: 4, ValueSize: bpf.SizeOf[layout.Sheet](), MaxEntries: 1, Flags: unix.BPF_F_INNER_MAP | unix.BPF_F_MMAPABLE}
 	outer, outerErr := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: 64, InnerMap: inner})
 	scratch, scratchErr := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: bpf.ScratchSize, MaxEntries: 1})
@@ -33,7 +34,7 @@ func newTables(t *testing.T) *Tables {
 	return tables
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -64,14 +65,49 @@ func TestAStagedEditIsUsedOnlyAsItsTenantsNext(t *testing.T) {
 	}
 
 	h.Stage(policy.Edit{Tenant: staging, Ops: rules(1, 2000)})
-	built := tenants[staging].staged.lists[0].tree
+	next := tenants[staging].staged.next.array
 	apply(rules(1, 2000))
-	if bpf.As[layout.Record](&built[0]).Update == 0 {
-		t.Error("the tree was built again within the update")
+	if s := tenants[staging]; s.array != next || at[layout.Record](s.store, s.find(layout.IngressKey|1)).Update != h.committed() {
+		t.Error("the store was built again within the update, or its tree does not bear the update's number")
 	}
 	h.Stage(policy.Edit{Tenant: staging, Ops: rules(3, 2000)})
 	apply(rules(2, 1))
 	apply(rules(3, 2000))
 	h.Stage(policy.Edit{Tenant: staging, Ops: rules(4, 2000)})
 	apply(rules(4, 1999))
+
+	// The successor has the other groups' rules too.
+	small := policy.AppendChange(nil, 5, policy.Op{Kind: policy.AddRule, Group: 2, Rule: policy.Rule{Direction: policy.Ingress, Peer: 1}})
+	apply(small)
+	h.Stage(policy.Edit{Tenant: staging, Ops: rules(6, 2000)})
+	apply(rules(6, 2000))
+	if s := tenants[staging]; len(s.appendBoxes(nil, s.find(layout.IngressKey|2))) != 1 {
+		t.Error("another group's rule is gone")
+	}
+}
+
+// BenchmarkAStagedSwap times what the swap of a list of 10,000 entries keeps other tenants' updates waiting for, and what it does beside them.
+func BenchmarkAStagedSwap(b *testing.B) {
+	const tenant, entries = 7, 10_000
+	h := newTables(b)
+	must(b, h.Apply(&policy.Update{Epoch: 1, Reset: true, Loads: []policy.Load{{Tenant: tenant, Table: policy.NewTable()}}}))
+	var editions [2]policy.Networks
+	for turn := range editions {
+		var prefixes []policy.Prefix
+		for i := range entries {
+			prefixes = append(prefixes, policy.Prefix{Addr: policy.Addr((20+turn*20)<<24 + i*53<<8), Bits: uint8(24 + i%2*8)})
+		}
+		editions[turn] = policy.NetworksOf(prefixes...)
+	}
+	var beside, inTurn time.Duration
+	for v := id.Version(1); b.Loop(); v++ {
+		e := policy.Edit{Tenant: tenant, Floor: v - 1, Ops: policy.AppendChange(nil, v, policy.ListOps(1, editions[v%2], editions[(v+1)%2])...)}
+		began := time.Now()
+		h.Stage(e)
+		staged := time.Now()
+		must(b, h.Apply(&policy.Update{Epoch: 1, From: v - 1, To: v, Edits: []policy.Edit{e}}))
+		beside, inTurn = beside+staged.Sub(began), inTurn+time.Since(staged)
+	}
+	b.ReportMetric(beside.Seconds()*1000/float64(b.N), "beside-ms")
+	b.ReportMetric(inTurn.Seconds()*1000/float64(b.N), "in-turn-ms")
 }

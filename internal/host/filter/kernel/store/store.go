@@ -157,29 +157,48 @@ func (s *store) put(k layout.Key, cells []layout.Cell) error {
 	return nil
 }
 
+func (s *store) fits(keys, cells int) bool {
+	h := s.header()
+	return int(h.Used)+cells <= len(s.cells) && int(h.Keys)+keys <= 1<<s.bits*5/8
+}
+
 // reserve makes space for some keys and cells. The numbers of all cells may change.
 func (s *store) reserve(keys, cells int) error {
-	if h := s.header(); int(h.Used)+cells <= len(s.cells) && int(h.Keys)+keys <= 1<<s.bits*5/8 {
+	if s.fits(keys, cells) {
 		return nil
 	}
-	old, used := *s, 0
-	for k, n := range old.all {
-		if old.needs(k, n) {
-			for keys++; n != 0; n = old.earlier(k, n) {
-				used += int(at[layout.Record](&old, n).Cells)
+	next, err := s.successor(keys, cells, s.needs)
+	if err == nil {
+		s.moveTo(next)
+	}
+	return err
+}
+
+// successor returns a store that no packet reads, with the records that a function keeps, and space for more.
+func (s *store) successor(keys, cells int, keeps func(layout.Key, uint32) bool) (*store, error) {
+	var kept []layout.Key
+	used := 0
+	for k, n := range s.all {
+		if keeps(k, n) {
+			for kept = append(kept, k); n != 0; n = s.earlier(k, n) {
+				used += int(at[layout.Record](s, n).Cells)
 			}
 		}
 	}
-	if err := s.allocate(keys, used+cells+min(3*cells, 1<<12)); err != nil {
-		return err
+	next, err := newStore(s.outerMap, keys+len(kept), used+cells+min(3*cells, 1<<12))
+	if err != nil {
+		return nil, err
 	}
-	for k, n := range old.all {
-		if old.needs(k, n) {
-			s.point(k, s.copyFrom(&old, k, n))
-		}
+	for _, k := range kept {
+		next.point(k, next.copyFrom(s, k, s.find(k)))
 	}
-	s.left = old.close()
-	return nil
+	return next, nil
+}
+
+// moveTo has the store go on in a successor's array.
+func (s *store) moveTo(next *store) {
+	next.left, next.update, next.floor = s.close(), s.update, s.floor
+	*s = *next
 }
 
 func (s *store) copyFrom(old *store, k layout.Key, n uint32) uint32 {

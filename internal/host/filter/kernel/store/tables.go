@@ -36,7 +36,7 @@ type Tables struct {
 	replaced []uint32
 	added    map[uint32]bool
 
-	// editing guards tenants and their stores against stage.
+	// editing guards tenants against Stage and other readers.
 	editing sync.Mutex
 
 	mu       sync.Mutex
@@ -315,6 +315,8 @@ func (t *Tables) editTenants(u *policy.Update) error {
 
 func (t *Tables) editTenant(e policy.Edit) error {
 	tenant := t.tenants[e.Tenant]
+	tenant.writing.Lock()
+	defer tenant.writing.Unlock()
 	tenant.update = t.fleet.update
 	err := errors.Join(tenant.edit(e.Ops, e.Floor), t.publish(tenant.store))
 	settled := tenant.checkpoint()

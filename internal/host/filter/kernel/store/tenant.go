@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
@@ -21,6 +22,9 @@ type tenant struct {
 	host id.Host
 	// moved has the addresses whose VMs on this host have changed since the last commit.
 	moved []policy.Addr
+	// writing is held to change the store, and by Stage to read it. It guards the next three too.
+	writing sync.Mutex
+	closed  bool
 	// staged, unless nil, follows the last of its edits.
 	staged *staged
 	edits  uint64
@@ -50,6 +54,14 @@ func loadTenant(outerMap *outermap.Map, host id.Host, table *policy.Table) (*ten
 		return nil, err
 	}
 	return t, nil
+}
+
+func (t *tenant) close() []uint32 {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	t.unstage()
+	t.closed = true
+	return t.store.close()
 }
 
 // edit costs a cell for each VM that it changes, and the size of each list of rules.
@@ -100,11 +112,7 @@ func (t *tenant) addKinds(k layout.Key, kinds uint64) error {
 }
 
 func (t *tenant) putTrees(lists ruleLists) error {
-	cells := 0
-	for _, l := range lists {
-		cells += len(l.tree)
-	}
-	err := t.reserve(len(lists), cells) // so that the store moves once at most
+	err := t.reserve(len(lists), lists.cells()) // so that the store moves once at most
 	for _, l := range lists {
 		if err == nil {
 			err = t.put(l.key, l.tree)
