@@ -72,7 +72,7 @@ const (
 type link struct {
 	host *hostCopy
 	id   id.Host
-	// token is that of the host's latest session, or zero. head is the newest version that it is known to have acknowledged.
+	// token is that of the host's latest session, or zero. head is the newest version that it is known to have received whole.
 	token            id.Token
 	head, joined     id.Version
 	channel          wire.Channel // zero if the host is revoked
@@ -426,7 +426,7 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, from r
 	if k.token != a.Token {
 		return
 	}
-	k.head, k.unanswered = max(k.head, a.Head), 0
+	k.head, k.unanswered = max(k.head, a.Received()), 0
 	switch {
 	case k.waitingSince == 0:
 	case k.head >= k.sent:

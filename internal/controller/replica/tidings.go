@@ -37,7 +37,7 @@ type wholeAck struct {
 // note adds an acknowledgement to the lane's tidings.
 func (l *Lane) note(host id.Host, slot int32, a *wire.Ack, awaited bool) {
 	t, k, stepsIn := &l.tidings, &l.rounds.links[slot], !l.rounds.sendsTo(slot)
-	plain := k.sole && k.token == a.Token && a.Leased && len(a.Loading) == 0
+	plain := k.sole && k.token == a.Token && a.Ahead.Head == 0 && a.Leased && len(a.Loading) == 0
 	// The end of a load, or a first lease, may be what a grant waits for, though the head stands still.
 	awaited = awaited || plain != k.plain
 	if k.token == a.Token {

@@ -41,8 +41,8 @@ type blocker struct {
 
 var noBlocker = blocker{version: id.Forever}
 
-func (t *Tracker) passed(b blocker) bool {
-	return b != noBlocker && (b.version == 0 || t.reached[b.host] >= b.version)
+func (t *Tracker) passed(tenant id.Tenant, b blocker) bool {
+	return b != noBlocker && (b.version == 0 || t.passes(b.host, tenant, b.version))
 }
 
 // Advances lists the tenants whose hosts have got further since the last call. It does not wait for an earlier list
@@ -76,7 +76,7 @@ func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 	stale := now.Add(-timing.Retry)
 	for i := len(p.watches) - 1; i >= 0; i-- {
 		v := &p.watches[i]
-		if v.seenAt.After(stale) && !t.passed(v.revoker) && !t.passed(v.opener) {
+		if v.seenAt.After(stale) && !t.passed(v.Tenant, v.revoker) && !t.passed(v.Tenant, v.opener) {
 			continue
 		}
 		if w := t.ledger.published.rolling.Get(v.Tenant); w == nil {
@@ -155,7 +155,7 @@ func (v *watch) blocker(t *Tracker, w *window, p *pending, version id.Version, f
 	for _, part := range [...][2]int{{from, len(hosts)}, {0, from}} {
 		for i := part[0]; i < part[1]; i++ {
 			s := hosts[i]
-			if t.reached[s] < version && t.hosts[s].hadTenant(v.Tenant, version) {
+			if t.reached[s] < version && !t.passes(s, v.Tenant, version) && t.hosts[s].hadTenant(v.Tenant, version) {
 				return blocker{s, version, i}
 			}
 			least = min(least, t.reached[s])

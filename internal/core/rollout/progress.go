@@ -104,7 +104,8 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		loaders = slices.Sorted(t.loaders(tenant, needed))
 	}
 	for _, s := range members {
-		holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && (min(w.before, t.gained[s]) < needed || t.hosts[s].hadTenant(tenant, needed))
+		holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && !t.passes(s, tenant, needed) &&
+			(min(w.before, t.gained[s]) < needed || t.hosts[s].hadTenant(tenant, needed))
 		if !holds && !has(loaders, s) {
 			continue
 		}

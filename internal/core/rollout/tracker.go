@@ -26,6 +26,7 @@ type Tracker struct {
 	views    [][]View
 	contacts []contact
 	reached  []id.Version // up to which no session of the host holds a barrier
+	ahead    []id.Version // the newest that any has acknowledged for only some tenants
 	gained   []id.Version // the latest of each host's before
 	// The latest session owes barriers something while paid < newest. A wide change touches these for every host.
 	paid, oldest, newest []id.Version
@@ -87,6 +88,7 @@ type View struct {
 	cleared id.Version
 	// excused is the same, but holds only for the term in which it was set: see Excuse.
 	excused id.Version
+	ahead   wire.Ahead
 	loading []load
 	dark    darkness
 }
@@ -207,7 +209,7 @@ func (t *Tracker) retirePanel(now time.Time) {
 // grow gives each of the ledger's slots a place, as one that owes nothing: its host may have come and gone unseen.
 func (t *Tracker) grow() {
 	for s := slot(len(t.views)); int(s) < t.ledger.Slots(); s++ {
-		t.hosts, t.gained = Grown(t.hosts, s), Grown(t.gained, s)
+		t.hosts, t.gained, t.ahead = Grown(t.hosts, s), Grown(t.gained, s), Grown(t.ahead, s)
 		t.views, t.reached, t.contacts = Grown(t.views, s), Grown(t.reached, s), Grown(t.contacts, s)
 		t.paid, t.oldest, t.newest = Grown(t.paid, s), Grown(t.oldest, s), Grown(t.newest, s)
 		t.summarise(s)
@@ -261,7 +263,7 @@ func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
 func (t *Tracker) hear(sinceBegan time.Duration, s slot, a *wire.Ack) bool {
 	c := &t.contacts[s]
 	heard := max(c.heard, sinceBegan+1) // calls may overtake each other
-	if newPanel := c.head < t.panel && a.Head >= t.panel; c.plain && c.token == a.Token && len(a.Loading) == 0 && !newPanel {
+	if newPanel := c.head < t.panel && a.Head >= t.panel; c.plain && c.token == a.Token && len(a.Loading) == 0 && a.Ahead.Head == 0 && !newPanel {
 		awaited := t.paid[s] < min(t.newest[s], a.Head)
 		c.head, t.paid[s], c.heard, c.ahead = max(c.head, a.Head), max(t.paid[s], a.Head), heard, true
 		t.reached[s] = t.paid[s]
@@ -276,6 +278,9 @@ func (t *Tracker) hear(sinceBegan time.Duration, s slot, a *wire.Ack) bool {
 		}
 		leased := v.Leased || a.Leased && a.Head >= v.ID.Joined()
 		moved = moved || a.Head > v.Head || leased != v.Leased
+		if v.hearAhead(&a.Ahead) {
+			moved, t.ahead[s] = true, max(t.ahead[s], a.Ahead.Head)
+		}
 		// At one head the list of loading tenants only shrinks.
 		if (a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading)) && v.setLoading(t.began.Add(sinceBegan), a) {
 			moved = true

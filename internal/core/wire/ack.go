@@ -26,13 +26,37 @@ type Ack struct {
 	// id.Fleet stands for some that a restarted agent cannot name yet.
 	Loading []id.Tenant
 	// Shed are those of Loading that the host has given up. Their VMs may be running, so their grants wait for the whole load.
-	Shed    []id.Tenant
+	Shed []id.Tenant
+	// Ahead is zero unless some tenants keep Head back.
+	Ahead   Ahead
 	Vouches *Vouches // only from a witness
 	Request *Request
 	// Start says which log Head is of. It is zero if the host does not know, and in a list.
 	Start Start
 	// Word is only in a list, and only if the host has made a request since the last.
 	Word LeaseWord
+}
+
+// Ahead says that a filter holds every version up to Head of all its tenants but some. Like Ack.Head, it stays true.
+type Ahead struct {
+	Head id.Version
+	// Except are, in order, the tenants that are behind or loading.
+	Except []id.Tenant
+	// Received says that the host has been sent their changes too, and is preparing them. Updates can continue from Head.
+	Received bool
+}
+
+// Covers reports whether the filter holds a version of a tenant's. A change of the whole fleet concerns every tenant.
+func (a *Ahead) Covers(t id.Tenant, v id.Version) bool {
+	return a.Head >= v && t != id.Fleet && !slices.Contains(a.Except, t)
+}
+
+// Received is the version from which updates can continue.
+func (a *Ack) Received() id.Version {
+	if a.Ahead.Received {
+		return a.Ahead.Head
+	}
+	return a.Head
 }
 
 // Start is the command with which a controller began, and the latest such that a host has applied.
@@ -177,12 +201,12 @@ type Vouched struct {
 // Reached is the newest version that the acknowledgement speaks of.
 func (a *Ack) Reached() id.Version {
 	if a.Vouches == nil {
-		return a.Head
+		return max(a.Head, a.Ahead.Head)
 	}
-	return max(a.Head, a.Vouches.Head)
+	return max(a.Head, a.Ahead.Head, a.Vouches.Head)
 }
 
-const leasedBit, slowLinkBit = 1, 2
+const leasedBit, slowLinkBit, aheadBit, receivedBit = 1, 2, 4, 8
 
 func (a *Ack) kind() Kind {
 	if a.Request != nil {
@@ -197,7 +221,14 @@ func (a *Ack) appendTo(b []byte) []byte {
 
 func (a *Ack) appendListed(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(a.Token)), uint32(a.Stamp))
-	b = binary.AppendUvarint(append(b, flag(a.Leased, leasedBit)|flag(a.SlowLink, slowLinkBit)), uint64(a.Head))
+	b = append(b, flag(a.Leased, leasedBit)|flag(a.SlowLink, slowLinkBit)|flag(a.Ahead.Head != 0, aheadBit)|flag(a.Ahead.Received, receivedBit))
+	b = binary.AppendUvarint(b, uint64(a.Head))
+	if a.Ahead.Head != 0 {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(a.Ahead.Head)), uint64(len(a.Ahead.Except)))
+		for _, t := range a.Ahead.Except {
+			b = binary.AppendUvarint(b, uint64(t))
+		}
+	}
 	b = binary.AppendUvarint(b, uint64(len(a.Loading)))
 	for _, t := range a.Loading {
 		b = append(binary.AppendUvarint(b, uint64(t)), flag(slices.Contains(a.Shed, t), 1))
@@ -209,6 +240,12 @@ func (a *Ack) read(r *reader) {
 	*a = Ack{Token: id.Token(r.fixed(8)), Stamp: Stamp(r.fixed(4))}
 	flags := r.fixed(1)
 	a.Leased, a.SlowLink, a.Head = flags&leasedBit != 0, flags&slowLinkBit != 0, id.Version(r.varint())
+	if flags&aheadBit != 0 {
+		a.Ahead.Head, a.Ahead.Received = id.Version(r.varint()), flags&receivedBit != 0
+		for n := r.varint(); n > 0 && !r.bad; n-- {
+			a.Ahead.Except = append(a.Ahead.Except, id.Tenant(r.varint()))
+		}
+	}
 	for n := r.varint(); n > 0 && !r.bad; n-- {
 		t := id.Tenant(r.varint())
 		a.Loading = append(a.Loading, t)

@@ -118,6 +118,24 @@ func (d *daemon) Decode(p *core.Pull, answer []byte) {
 	})
 }
 
+func (d *daemon) Prepare(a *core.Aside) {
+	if d.transfers.ctx.Err() != nil {
+		return
+	}
+	d.transfers.Go(func() {
+		d.Filter.(filter.Preparer).PrepareEdit(a.Edit)
+		d.conclude(func(now time.Time) { d.core.Prepared(now, a) })
+	})
+}
+
+// largeEdit is zero unless the filter prepares edits.
+func (d *daemon) largeEdit() int {
+	if _, prepares := d.Filter.(filter.Preparer); prepares {
+		return filter.LargeEdit
+	}
+	return 0
+}
+
 func (d *daemon) prepare(encoded []byte, awaited bool) (*core.Pulled, error) {
 	answer := new(wire.Pulled)
 	if err := answer.Decode(encoded); err != nil {

@@ -205,7 +205,7 @@ func (d *daemon) start() (err error) {
 	d.core, err = core.New(d.Now(), core.Config{
 		Host: d.Host, Kind: d.Kind, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
 		Resolvers: d.Resolvers, Wall: time.Now, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, Names: d.Names, Certificate: d.Certificate,
-		Rand: unpredictable(),
+		Rand: unpredictable(), LargeEdit: d.largeEdit(),
 	})
 	if err == nil {
 		d.core.SetAddresses(d.Now(), addresses)

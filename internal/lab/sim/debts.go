@@ -11,15 +11,16 @@ import (
 // debts are the confirmed changes that have concerned a host.
 type debts struct {
 	newest id.Version
-	// grants has each tenant's newest grant, which only a floor opens.
-	grants map[id.Tenant]id.Version
+	// changes has each tenant's newest, and grants its newest grant, which only a floor opens.
+	changes, grants map[id.Tenant]id.Version
 }
 
 func (d *debts) add(tenant id.Tenant, v id.Version, grants bool) {
 	d.newest = max(d.newest, v)
 	if d.grants == nil {
-		d.grants = map[id.Tenant]id.Version{}
+		d.changes, d.grants = map[id.Tenant]id.Version{}, map[id.Tenant]id.Version{}
 	}
+	d.changes[tenant] = max(d.changes[tenant], v)
 	if grants {
 		d.grants[tenant] = max(d.grants[tenant], v)
 	}
@@ -56,7 +57,7 @@ func (w *world) checkLease(m *machine) {
 	expect("head", id.Fleet, s.Head, m.host.owes.newest)
 	// A tenant that is shed or loading owes nothing, since it is denied whole.
 	for _, tenant := range slices.Sorted(slices.Values(s.Tenants)) {
-		expect("head", tenant, s.Behind.HeadOf(tenant, s.Head), m.host.owes.newest)
+		expect("head", tenant, s.Behind.HeadOf(tenant, s.Head), m.host.owes.changes[tenant])
 		expect("floor", tenant, m.tables[tenant].Floor(), m.host.owes.grants[tenant])
 	}
 }

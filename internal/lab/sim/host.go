@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	agent "github.com/palisade-cloud/palisade/internal/host/agent/core"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/sheds"
@@ -68,8 +69,8 @@ type machine struct {
 	relayTrap func()
 	// tap, if set, sees each datagram that the agent sends or receives.
 	tap func([]byte)
-	// loadTime, unless zero, is how long the filter takes to prepare a tenant.
-	loadTime time.Duration
+	// loadTime, unless zero, is how long the filter takes to prepare a tenant, and prepareTime the same for a large edit.
+	loadTime, prepareTime time.Duration
 	// refusesLoads makes the filter fail each update that loads a tenant.
 	refusesLoads bool
 	// pulledAt is when the agent last asked for a pull's parts, or will have decoded an answer.
@@ -197,7 +198,7 @@ func (m *machine) startAgent() {
 	m.agent = p
 	cfg := agent.Config{
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
-		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(), LongestStride: 32 * m.w.maxUpdate,
+		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(), LongestStride: 32 * m.w.maxUpdate, LargeEdit: cmp.Or(m.w.maxUpdate/2, filter.LargeEdit),
 		OnLease: func(versionless bool) { p.versionless = versionless },
 	}
 	if m.w.live != nil {

@@ -70,8 +70,8 @@ func TestARevocationGoesAheadOfANeighboursLargeChange(t *testing.T) {
 				w.pass(timing.Retry)
 				w.send(quiet, grant)
 				w.pass(timing.Retry)
-				if passes() {
-					t.Error("a grant opened before its barrier")
+				if w.waitsFor(quiet) || !w.waitsFor(noisy) || !passes() {
+					t.Error("the last grant waited for the large change, or that was confirmed before the host had it")
 				}
 				h.pullTime = 0
 				if restarts {

@@ -25,6 +25,7 @@ const (
 	EditsInPieces       Path = "those edits came in pieces"
 	PullRelayed         Path = "a host pulled through a witness"
 	TenantLeftBehind    Path = "an update left a tenant behind the host's head"
+	EditSetAside        Path = "a host prepared a large edit beside other updates"
 	CatchupCut          Path = "a tenant caught up in several strides"
 	TenantReplaced      Path = "a snapshot took the place of a tenant's changes"
 	TenantShed          Path = "a host shed a tenant to keep its lease"
@@ -54,7 +55,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
 	Fenced, FencesSkipped, LeaseLost, PanelChanged, Vouched, Waived, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, KeysAskedElsewhere,
-	PullRelayed, TenantLeftBehind, CatchupCut, TenantReplaced, TenantShed,
+	PullRelayed, TenantLeftBehind, EditSetAside, CatchupCut, TenantReplaced, TenantShed,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 	RuleExpired, BlockExpired, RuleEndedByHost,

@@ -101,6 +101,13 @@ func (p *puller) sendAfter(wait time.Duration, class pulls.Class) {
 	})
 }
 
+// Prepare implements agent.Env.
+func (p *process) Prepare(a *agent.Aside) {
+	p.w.saw(EditSetAside)
+	takes := cmp.Or(p.prepareTime, p.spread(10*time.Microsecond, 30*time.Millisecond))
+	p.after(takes, func() { p.handle(func(now time.Time) { p.core.Prepared(now, a) }) })
+}
+
 // Decode implements agent.Env.
 func (p *process) Decode(request *agent.Pull, encoded []byte) {
 	answer := new(wire.Pulled)

@@ -24,6 +24,8 @@ type Env interface {
 	Send(to policy.Endpoint, datagram []byte)
 	// Decode gives the bytes of a pull's answer, to be decoded and prepared for the filter. Core.Pulled follows.
 	Decode(p *Pull, answer []byte)
+	// Prepare has the filter prepare a large edit. Core.Prepared follows.
+	Prepare(*Aside)
 	// AskForKeys starts a request. Core.Keyed follows.
 	AskForKeys(*KeyRequest)
 	// Abandon ends a request whose outcome no longer matters.
@@ -72,6 +74,8 @@ type Config struct {
 	Certificate Certificate
 	// LongestStride is zero for the product's. A simulation's tenants would never reach that.
 	LongestStride int
+	// LargeEdit, unless zero, is the size from which the filter gains by preparing an edit.
+	LargeEdit int
 }
 
 // memo is what the filter keeps for the next agent, so that a restart during an outage costs no lease.

@@ -45,6 +45,9 @@ func (c *Core) takeEdits(now time.Time, u *wire.Update, shared []byte, p *policy
 	}
 	p.Edits = edits[:0]
 	for _, e := range edits {
+		if c.addToAside(u, e) {
+			continue
+		}
 		head := c.headOf(e.Tenant)
 		if head > c.complete {
 			e.Ops = policy.After(e.Ops, head)
@@ -58,6 +61,8 @@ func (c *Core) takeEdits(now time.Time, u *wire.Update, shared []byte, p *policy
 		case u.From > head || head >= to:
 		case lags && to < u.To && !c.stride.rested(now):
 			c.reach(now, e.Tenant, head, true, p)
+		case !lags && to == u.To && c.isLarge(e):
+			c.setAside(now, head, to, e)
 		default:
 			c.takeEdit(e, p)
 			c.reach(now, e.Tenant, to, to < u.To, p)
@@ -65,14 +70,14 @@ func (c *Core) takeEdits(now time.Time, u *wire.Update, shared []byte, p *policy
 	}
 	clear(edits[len(p.Edits):])
 	for _, t := range untouched {
-		if u.From <= c.headOf(t) {
+		if !c.addToAside(u, policy.Edit{Tenant: t}) && u.From <= c.headOf(t) {
 			c.reach(now, t, u.To, false, p)
 		}
 	}
 	for _, t := range u.Deferred {
 		if head := c.headOf(t); head < u.To {
 			l := c.leaveAt(now, t, head)
-			l.wanted = l.wanted || u.Omitted && u.From >= c.complete // from any later head, the sender tries again
+			l.wanted = l.wanted || l.aside == nil && u.Omitted && u.From >= c.complete // from any later head, the sender tries again
 		}
 	}
 	return err

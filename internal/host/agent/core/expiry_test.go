@@ -28,6 +28,7 @@ type laboured struct {
 
 func (*laboured) Send(policy.Endpoint, []byte) {}
 func (*laboured) AskForKeys(*KeyRequest)       {}
+func (*laboured) Prepare(*Aside)               {}
 
 func (f *laboured) unexpired() (tenants int) {
 	for _, t := range f.set.Tenants() {

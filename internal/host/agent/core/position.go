@@ -50,6 +50,8 @@ type lag struct {
 	replaced bool
 	// asks counts the host's requests for its lease since began, and asksPreparing those that it made while it prepared the tenant's snapshots.
 	asks, asksPreparing int
+	// aside, unless nil, has its changes after head.
+	aside *Aside
 	// pulled is the bytes of its changes that pulls have brought since began.
 	pulled int
 }
@@ -98,7 +100,9 @@ func (p *position) leaveAt(now time.Time, t id.Tenant, head id.Version) *lag {
 	if !lags {
 		p.behind = slices.Insert(p.behind, i, lag{tenant: t, began: now})
 	}
-	p.behind[i].head = head
+	if l := &p.behind[i]; l.head != head {
+		l.head, l.aside = head, nil
+	}
 	return &p.behind[i]
 }
 

@@ -58,6 +58,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 		} else if u.VMsAt != 0 {
 			c.takeAmendment(u)
 		}
+		c.wantSkipped(u.From)
 	}
 	c.useGrants(now)
 	if u.Answer != nil {
@@ -96,7 +97,7 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	for i := range c.loading {
 		a.Loading = append(a.Loading, c.loading[i].tenant)
 	}
-	a.Shed = c.shedTenants()
+	a.Shed, a.Ahead = c.shedTenants(), c.ahead(a.Loading)
 	if c.profile == nil && len(c.held) < c.memo.Tenants { // only the last agent knew which
 		a.Loading = slices.Insert(a.Loading, 0, id.Fleet)
 		if c.memo.Shed {

@@ -1,0 +1,11 @@
+about: A host forgets the changes that follow an edit which it is preparing.
+tests:
+  - package: internal/lab/sim
+    run: TestAChangeIsConfirmedWhileItsHostTakesInANeighboursLargeOne
+    says: seed
+edits:
+  - file: internal/host/agent/core/aside.go
+    old: |
+      = append(a.rest.Ops, ops...), max
+    new: |
+      = a.rest.Ops, max
