@@ -24,6 +24,7 @@ type FlowEnds struct {
 	Peer       string    `json:"peer" doc:"An IPv4 address."`
 	PeerVM     VMID      `json:"peer_vm,omitempty" doc:"Absent unless the peer is one of the tenant's VMs."`
 	PeerName   string    `json:"peer_name,omitempty"`
+	DNSNames   []string  `json:"dns_names,omitempty" doc:"Up to three names for which the VM was given the peer's address. For a refused query to a resolver, the name that it asked for."`
 	SourcePort int       `json:"source_port" doc:"That of whoever began it, or an echo's identifier."`
 }
 

@@ -58,7 +58,7 @@ func textOrNumber(b []byte, text *string) error {
 	return json.Unmarshal(b, text)
 }
 
-// Rule allows flows between a group's members and a peer: one of CIDR, PeerGroup and PeerList.
+// Rule allows flows between a group's members and a peer: one of CIDR, PeerGroup, PeerList and PeerDNS.
 type Rule struct {
 	ID        RuleID    `json:"id,omitempty" doc:"Ignored in requests, so a rule that was read can be sent back."`
 	Direction Direction `json:"direction" enum:"ingress,egress"`
@@ -70,6 +70,7 @@ type Rule struct {
 	PeerGroup GroupID   `json:"peer_group,omitempty" doc:"A group of the same tenant."`
 	PeerName  string    `json:"peer_name,omitempty" doc:"The peer group's present name. Ignored in requests."`
 	PeerList  string    `json:"peer_list,omitempty" doc:"The name of an address list of the same tenant."`
+	PeerDNS   string    `json:"peer_dns,omitempty" doc:"For egress: a DNS name, or *. and a name for all those beneath it." example:"*.pypi.org"`
 
 	Description *string `json:"description,omitempty" doc:"No part of the rule's identity. Adding a rule that exists sets this, unless it is absent."`
 	// Term is no part of its identity either. Adding a rule that exists sets it, so one that is added with none no longer expires.

@@ -36,6 +36,7 @@ type Quota struct {
 	Blocks          *int `json:"blocks,omitempty" doc:"The operator's do not count."`
 	AddressLists    *int `json:"address_lists,omitempty"`
 	ListEntries     *int `json:"list_entries,omitempty" doc:"In all its address lists together."`
+	DNSNames        *int `json:"dns_names,omitempty" doc:"The different names and wildcards in all its rules."`
 	Floating        *int `json:"floating_addresses,omitempty"`
 	TextMiB         *int `json:"text_mib,omitempty" doc:"The labels, SSH keys and user data of all its VMs."`
 }
@@ -57,6 +58,7 @@ type Usage struct {
 
 	AddressLists int `json:"address_lists"`
 	ListEntries  int `json:"list_entries"`
+	DNSNames     int `json:"dns_names"`
 }
 
 // TenantSpec describes a new tenant.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -113,12 +114,12 @@ func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
 // span is a range with both its ends.
 type span struct{ lo, hi uint32 }
 
-// flows is a range of protocols, of ports, and of the addresses of an end that is outside.
-type flows [3]span
+// flows is a range of protocols, of ports, and of the addresses and the names of an end that is outside.
+type flows [4]span
 
 const lastPort = math.MaxUint16
 
-var allFlows = flows{{0, uint32(policy.AnyProto) - 1}, {0, lastPort}, {0, math.MaxUint32}}
+var allFlows = flows{{0, uint32(policy.AnyProto) - 1}, {0, lastPort}, {0, math.MaxUint32}, {0, math.MaxUint32}}
 
 func (f flows) meet(g flows) (_ flows, meets bool) {
 	for i := range f {
@@ -169,7 +170,10 @@ func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all
 		f, sure, possible := t.matched(r.key.Rule, peer)
 		switch {
 		case r.key.Direction != d:
-		case r.key.list != "" && peer != nil: // A list holds no VM.
+		case (r.key.list != "" || r.key.names != "") && peer != nil: // Neither holds a VM.
+		case r.key.names != "":
+			f[3] = t.namesOf(r.key.names)
+			all = append(all, way{f, []condition{member, r.condition}})
 		case r.key.list != "":
 			for _, entry := range t.entriesOf(r.key.list) {
 				f[2] = span{uint32(entry.key.Addr), uint32(entry.key.Last())}
@@ -268,7 +272,7 @@ func (t *timeline) leakBetween(from, to *endpoint) *leak {
 				}
 			}
 			if f, found := v.search(w.flows, blocks); found {
-				return &leak{describeFlow(f, from, to), early, late}
+				return &leak{t.describeFlow(f, from, to), early, late}
 			}
 		}
 	}
@@ -329,7 +333,7 @@ func (v verdicts) search(region flows, blocks layer) (_ flows, found bool) {
 }
 
 // describeFlow words one of some flows, and prefers a protocol that people know.
-func describeFlow(f flows, from, to *endpoint) string {
+func (t *timeline) describeFlow(f flows, from, to *endpoint) string {
 	r := policy.Rule{Direction: policy.Ingress, Proto: policy.Proto(f[0].lo), Hi: lastPort}
 	if f[0].lo <= uint32(policy.TCP) && uint32(policy.TCP) <= f[0].hi {
 		r.Proto = policy.TCP
@@ -343,6 +347,9 @@ func describeFlow(f flows, from, to *endpoint) string {
 	outside := &endpoint{name: "an outside address"}
 	if f[2] != allFlows[2] {
 		outside.name = policy.Addr(f[2].hi).String()
+	}
+	if name := int(f[3].lo); name > 0 && name <= len(t.patterns) {
+		outside.name = domain.Mark + string(t.patterns[name-1])
 	}
 	return fmt.Sprintf("%s from %s to %s", traffic, cmp.Or(from, outside).name, cmp.Or(to, outside).name)
 }

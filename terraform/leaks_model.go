@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -59,6 +60,8 @@ type peerRule struct {
 	policy.Rule
 	peer client.GroupID
 	list string
+	// names is empty unless its peer is a DNS name.
+	names domain.Pattern
 }
 
 // endpoint is a VM. Its address is zero if it has yet to be made.
@@ -80,8 +83,10 @@ type timeline struct {
 	ids     map[string]client.GroupID // by the names that the plan leaves them
 	rules   map[client.GroupID][]held[peerRule]
 	lists   map[string][]held[policy.Prefix]
-	vms     map[client.VMID]*endpoint
-	vmIDs   map[string]client.VMID // likewise
+	// patterns are those of all rules, each before those beneath it.
+	patterns []domain.Pattern
+	vms      map[client.VMID]*endpoint
+	vmIDs    map[string]client.VMID // likewise
 	// The blocks change in blockStep, or in none if that is negative. If they are partial, the new ones may be any.
 	oldBlocks, newBlocks []policy.Block
 	blockStep            int
@@ -102,6 +107,7 @@ func newTimeline(start *tenantPicture, steps []step, r reading) *timeline {
 	}
 	t.layRules()
 	t.layLists()
+	t.layPatterns()
 	t.layMembers(t.layVMs())
 	t.layFloating()
 	t.layBlocks(t.steps)
@@ -135,8 +141,8 @@ func (t *timeline) mayBe(a, b client.GroupID) bool {
 }
 
 func (t *timeline) compile(r client.Rule) peerRule {
-	rule, _, _ := ruletext.Compile(r)
-	compiled := peerRule{Rule: rule, list: r.PeerList}
+	rule, peerName, _ := ruletext.Compile(r)
+	compiled := peerRule{Rule: rule, list: r.PeerList, names: domain.Pattern(ruletext.DescribeNamed(rule, peerName).PeerDNS)}
 	if compiled.Peer = 0; r.PeerGroup != "" {
 		compiled.peer = t.group(r.PeerGroup)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -115,6 +116,9 @@ func (t toyTenant) allows(self client.VMID, d policy.Direction, peer client.VMID
 		slices.ContainsFunc(groups, func(g client.GroupID) bool {
 			return slices.ContainsFunc(t.rules[g], func(r client.Rule) bool {
 				rule, _, _ := ruletext.Compile(r)
+				if r.PeerDNS != "" && !domain.Pattern(r.PeerDNS).Includes(toyNames[peer]) {
+					return false
+				}
 				if _, peerIsVM := t.groups[peer]; r.PeerList != "" && (peerIsVM || !slices.ContainsFunc(t.lists[r.PeerList], func(p policy.Prefix) bool { return p.Contains(network.Addr) })) {
 					return false
 				}

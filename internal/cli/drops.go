@@ -21,9 +21,16 @@ func vmDrops() *cobra.Command {
 			for _, c := range drops.Counts {
 				t.Row(c.Reason, c.From, c.To, c.Description)
 			}
+			if len(drops.RefusedNames) > 0 {
+				t.Line("")
+				t.Row("REFUSED NAME", "QUERIES", "LAST", "REASON")
+			}
+			for _, n := range drops.RefusedNames {
+				t.Row(n.Name, n.Queries, n.At, n.Reason)
+			}
 			t.Line("It has room for %d connections.", drops.FlowLimit)
 		})
 	})
-	cmd.Long = "Count a running VM's dropped packets, by reason. A call that the rules refuse between two VMs counts for the one that was called."
+	cmd.Long = "Count a running VM's dropped packets, by reason, and list the DNS names that its host has refused to look up for it. A call that the rules refuse between two VMs counts for the one that was called."
 	return cmd
 }

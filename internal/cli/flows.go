@@ -66,10 +66,11 @@ func drawRefusals(t Table, flows *client.Flows) {
 }
 
 func peerOf(e client.FlowEnds) string {
-	if e.PeerName == "" {
+	name := cmp.Or(e.PeerName, strings.Join(e.DNSNames, ", "))
+	if name == "" {
 		return e.Peer
 	}
-	return fmt.Sprintf("%s (%s)", e.PeerName, e.Peer)
+	return fmt.Sprintf("%s (%s)", name, e.Peer)
 }
 
 func drawRest(t Table, shown, total int) {

@@ -18,7 +18,9 @@ import (
 
 const ruleHelp = `A rule is "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER", with or without quotes.
 TRAFFIC is tcp/443, udp/5000-5100, tcp (all ports), icmp, icmp/8, any, or ip/47 for another IP protocol.
-PEER is a group, an address list such as @office, an address, or a network such as 0.0.0.0/0. A rule may end in "until 2030-03-01T14:00:00Z".
+PEER is a group, an address list such as @office, an address, or a network such as 0.0.0.0/0.
+For egress it may also be a DNS name, as dns:api.github.com, or all those beneath one, as "dns:*.pypi.org".
+A rule may end in "until 2030-03-01T14:00:00Z".
 Several rules make one atomic change.`
 
 func groupCommand() *cobra.Command {
@@ -154,6 +156,7 @@ func (s *Session) noteReplaced(edits []client.Edit, err error) ([]client.Edit, e
 	}
 	ctx, cancel := context.WithTimeout(s.Context(), patience)
 	defer cancel()
+	defer s.noteOpenEgress(ctx, edits)
 	preview, err := s.Tenant.Preview(ctx, edits)
 	if err == nil {
 		for _, line := range preview.Replaces {

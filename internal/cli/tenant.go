@@ -79,6 +79,7 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 		{"blocks", "blocks of its own", &q.Blocks, u.Blocks},
 		{"address-lists", "address lists", &q.AddressLists, u.AddressLists},
 		{"list-entries", "entries in all its address lists", &q.ListEntries, u.ListEntries},
+		{"dns-names", "DNS names in its rules", &q.DNSNames, u.DNSNames},
 		{"floating", "floating addresses", &q.Floating, u.Floating},
 		{"text-mib", "MiB of VMs' labels, SSH keys and user data", &q.TextMiB, u.TextMiB},
 		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},

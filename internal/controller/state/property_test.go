@@ -31,7 +31,7 @@ type randomCommands struct {
 	last apply.Command
 	// guestShare is the weight of guestCommand, against 115 for all other commands.
 	guestShare int
-	// lists has it draw address lists, and rules that name them.
+	// lists has it draw address lists, and rules that name them or DNS names.
 	lists bool
 }
 
@@ -56,6 +56,9 @@ func (r *randomCommands) rule(t id.Tenant) model.RuleSpec {
 	spec := tcp(uint16(r.IntN(2)), pick(r.Rand, []string{"10.0.0.0/8", r.groupName(t)}))
 	if r.lists && r.IntN(3) == 0 {
 		spec = tcp(spec.Rule.Lo, r.name("@l"))
+		if r.IntN(2) == 0 {
+			spec = toName(spec.Rule.Lo, r.name("n")+".example")
+		}
 	}
 	spec.Term = r.term()
 	return spec
@@ -143,7 +146,7 @@ func (r *randomCommands) next() apply.Command {
 		c = pick(r.Rand, []apply.Command{
 			{CreateTenant: &apply.CreateTenant{Name: r.name("t")}}, {CreateTenant: &apply.CreateTenant{Name: r.name("t")}},
 			{DeleteTenant: &apply.DeleteTenant{Tenant: pick(r.Rand, []id.Tenant{t, 1})}},
-			{SetQuotas: &apply.SetQuotas{Tenant: t, Quotas: model.Quotas{VMs: 6, CPUs: 90, MemoryMiB: 1 << 20, Groups: 4, Rules: 8, RulesPerGroup: 2, GroupsPerVM: 2, MembersPerGroup: 3, Floating: new(2), TextMiB: nil, DiskMiB: new(500), Snapshots: nil, SnapshotMiB: nil, Blocks: new(4), Lists: new(3), ListEntries: new(5)}}},
+			{SetQuotas: &apply.SetQuotas{Tenant: t, Quotas: model.Quotas{VMs: 6, CPUs: 90, MemoryMiB: 1 << 20, Groups: 4, Rules: 8, RulesPerGroup: 2, GroupsPerVM: 2, MembersPerGroup: 3, Floating: new(2), TextMiB: nil, DiskMiB: new(500), Snapshots: nil, SnapshotMiB: nil, Blocks: new(4), Lists: new(3), ListEntries: new(5), Domains: new(2)}}},
 			{CreateToken: &apply.CreateToken{Role: model.RoleTenant, Tenant: t, Hash: model.HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &apply.CordonHost{Host: h, Cordoned: false}}, {CordonHost: &apply.CordonHost{Host: h, Cordoned: false}},
 			{SetAPICertificate: &apply.SetAPICertificate{Certificate: []*model.APICertificate{nil, {Chain: "chain", Key: "key", Names: []string{"api.example.com"}, NotAfter: r.Int64N(1 << 32)}}[r.IntN(2)]}},

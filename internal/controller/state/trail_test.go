@@ -133,6 +133,7 @@ var shownKinds = []shownKind{
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	noEffects := []string{
 		"settings", "disks", "chores", "schedules", "spent identities", "retired secrets", "followers", "awaited records", "operations", "debts",
+		"domains", // Each shows in the rules that have it.
 		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "IdentitiesForgotten", "ForgetsIdentities", "ForgottenFailure",
 	}
 	settings := each(fingerprint.Fields(reflect.TypeFor[model.Settings]()), func(f fingerprint.Field) string { return f.Name })

@@ -126,7 +126,7 @@ func (c contents) dangling(s *Live) (found []string) {
 		case id.VM:
 			exists = s.FindVM(target) != nil
 		case id.Group:
-			exists = s.FindGroup(target) != nil || s.FindList(target) != nil
+			exists = s.FindGroup(target) != nil || s.FindList(target) != nil || s.FindDomain(target) != nil
 		case id.Disk:
 			exists = s.Disk(target) != nil
 		case id.Snapshot:

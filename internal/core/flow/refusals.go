@@ -17,6 +17,8 @@ type Refusal struct {
 	Caller  uint16
 	Age     time.Duration
 	Packets uint64
+	// Names are some for which the VM was given the peer's address. Only a listing sets them.
+	Names []string
 }
 
 // RefusalKey is what the packets of a Refusal share.

@@ -1,10 +1,15 @@
 package policy
 
-import "github.com/palisade-cloud/palisade/internal/core/id"
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/domain"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
 
 // MayAllow reports whether some version of the window could allow one end's side of a flow.
-// It ignores when the facts lived, and stops reading a long window, so it errs only towards yes.
-func (t *Table) MayAllow(d Direction, own, peer Addr, proto Proto, port uint16) bool {
+// It ignores when the facts lived, and stops reading a long window, so it errs only towards yes. covering has the patterns that cover the peer's names.
+func (t *Table) MayAllow(d Direction, own, peer Addr, proto Proto, port uint16, covering ...domain.Digest) bool {
 	const mostChanges = 1 << 14
 	read := 0
 	groupsOf := func(a Addr) map[id.Group]bool {
@@ -22,6 +27,11 @@ func (t *Table) MayAllow(d Direction, own, peer Addr, proto Proto, port uint16) 
 	for _, e := range t.entriesOf(nil, peer) {
 		peerGroups[e.list] = true
 	}
+	t.visitDomains(func(_ Span, start, _ Op) {
+		if slices.Contains(covering, start.Digest) {
+			peerGroups[start.Group] = true
+		}
+	})
 	matches := func(p *packedRule) bool {
 		r := p.unpack()
 		return (r.Peer == 0 || peerGroups[r.Peer]) && r.Matches(d, proto, port, peer, []id.Group{r.Peer})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -59,12 +60,13 @@ type Answer struct {
 	// Received counts, for a Trace, the probe's packets that reached the VM.
 	Received uint32 `cbor:"4,keyasint,omitempty"`
 	// Drops are those that the host saw, for a Probe or a Trace, if its filter reports them.
-	Drops    []Drop        `cbor:"5,keyasint,omitempty"`
-	Console  []byte        `cbor:"6,keyasint,omitempty"`
-	Batch    Batch         `cbor:"520,keyasint,omitzero"`
-	Counters *packet.Drops `cbor:"7,keyasint,omitempty"`
-	Flows    *Flows        `cbor:"500,keyasint,omitempty"`
-	Port     *PortUsers    `cbor:"501,keyasint,omitempty"`
+	Drops          []Drop         `cbor:"5,keyasint,omitempty"`
+	Console        []byte         `cbor:"6,keyasint,omitempty"`
+	Batch          Batch          `cbor:"520,keyasint,omitzero"`
+	Counters       *packet.Drops  `cbor:"7,keyasint,omitempty"`
+	RefusedQueries []flow.Refusal `cbor:"1300,keyasint,omitempty"` // with Counters
+	Flows          *Flows         `cbor:"500,keyasint,omitempty"`
+	Port           *PortUsers     `cbor:"501,keyasint,omitempty"`
 }
 
 // Drop counts a probe's packets that one host dropped for one reason.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
@@ -45,6 +46,9 @@ type Connection struct {
 	Idle time.Duration
 	// Public is what the peer of a masqueraded flow sees.
 	Public policy.Endpoint
+	// Names are some for which the VM was given an outside peer's address. Domains are all the patterns of its rules that cover any.
+	Names   []string
+	Domains []domain.Digest
 }
 
 // Add takes in another answer, and keeps the latest of both.

@@ -41,6 +41,8 @@ type Filter interface {
 type Meter interface {
 	// Drops is all zero for a VM that is not plugged in.
 	Drops(id.VM) (packet.Drops, error)
+	// Refusals is as in Flows.
+	Refusals(id.VM, flow.Lane) (flow.Refused, error)
 	// Limit replaces the bandwidth that a VM was plugged in with. It does nothing if that is the same, or if the VM is not plugged in.
 	Limit(id.VM, flow.Bandwidth) error
 }

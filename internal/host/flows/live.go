@@ -43,7 +43,7 @@ func (s *Server) flows(ctx context.Context, q *vm.FlowsQuery) (*vm.Flows, error)
 		}
 		sv.out.Connections = append(sv.out.Connections, c)
 	}
-	return &sv.out, nil
+	return &sv.out, sv.addNames()
 }
 
 func (sv *survey) keepLatest() {

@@ -34,7 +34,13 @@ func (r *upstream) ServeDNS(w dns.ResponseWriter, q *dns.Msg) {
 }
 
 func (u user) startUpstream(at netip.Addr) *upstream {
-	r, addr := new(upstream), netip.AddrPortFrom(at, 53).String()
+	r := new(upstream)
+	u.serveDNS(at, r)
+	return r
+}
+
+func (u user) serveDNS(at netip.Addr, r dns.Handler) {
+	addr := netip.AddrPortFrom(at, 53).String()
 	udp, err := net.ListenPacket("udp", addr)
 	u.ok(err)
 	tcp, err := net.Listen("tcp", addr)
@@ -42,7 +48,6 @@ func (u user) startUpstream(at netip.Addr) *upstream {
 	u.Cleanup(func() { _, _ = udp.Close(), tcp.Close() })
 	go dns.ActivateAndServe(nil, udp, r) //nolint:errcheck // It ends with its socket.
 	go dns.ActivateAndServe(tcp, nil, r) //nolint:errcheck // So does this.
-	return r
 }
 
 // netOf is a way into one of acme's VMs that needs no controller later.

@@ -864,6 +864,7 @@ func (e *encoder) appendRule(b []byte, v *client.Rule) []byte {
 		PeerGroup   client.GroupID
 		PeerName    string
 		PeerList    string
+		PeerDNS     string
 		Description *string
 		client.Term
 	}(*v) // If this does not compile, run go generate in this folder.
@@ -920,6 +921,11 @@ func (e *encoder) appendRule(b []byte, v *client.Rule) []byte {
 	if v.PeerList != "" {
 		b = append(b, `"peer_list":`...)
 		b = appendString(b, v.PeerList)
+		b = append(b, ',')
+	}
+	if v.PeerDNS != "" {
+		b = append(b, `"peer_dns":`...)
+		b = appendString(b, v.PeerDNS)
 		b = append(b, ',')
 	}
 	if v.Description != nil {

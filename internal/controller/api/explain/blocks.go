@@ -15,7 +15,9 @@ func (q *question) blocks(d policy.Direction, self, peer end) []*model.Block {
 	if self.vm == nil {
 		return nil
 	}
-	return slices.DeleteFunc(q.st.BlocksHolding(q.tenant, peer.addr), func(b *model.Block) bool { return !b.Flows.Matches(d, q.proto, q.port, peer.addr) })
+	return slices.DeleteFunc(q.st.BlocksHolding(q.tenant, peer.addr), func(b *model.Block) bool {
+		return !b.Flows.Matches(d, q.proto, q.port, peer.addr) || peer.name != "" && b.Flows.CIDR.Bits != 0
+	})
 }
 
 // noteBlocks reports whether any block denies the side, and names the first few.

@@ -14,7 +14,7 @@ func (q *question) isQuery() bool {
 func (q *question) explainQuery(v client.Version) client.Explanation {
 	others := "no host has a resolver for other names"
 	if resolvers := q.st.Outside().Resolvers; len(resolvers) > 0 {
-		others = "it forwards other names only if the VM may call the operator's resolver, such as " + resolvers[0].String()
+		others = "it forwards other names only if the VM has a rule for the name, or may call the operator's resolver, such as " + resolvers[0].String()
 	}
 	return client.Explanation{
 		Allowed: true, InForce: true, Version: v,

@@ -92,7 +92,7 @@ func (q *question) holdUp(out *client.Explanation) string {
 	case !q.st.Enforced(q.tenant, 0):
 		return "since a restore or an upgrade, hosts may still enforce other rules"
 	case q.st.Settled(q.tenant):
-	case out.Allowed && table().Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port}) != policy.Allow:
+	case out.Allowed && table().Judge(policy.Flow{From: q.from.policyEnd(), To: q.to.policyEnd(), Proto: q.proto, Port: q.port, Naming: policy.Naming{Answers: told(q.to.covering)}}) != policy.Allow:
 		return "the grant stays shut until every host has applied the tenant's earlier revocations"
 	case out.Allowed && moving():
 		return "the floating address opens once every host has applied the tenant's earlier revocations"
@@ -136,5 +136,5 @@ func (q *question) lately(table *policy.Table, d policy.Direction, self, peer en
 		return allowed || q.owns(self.addr) // it may just have been detached
 	}
 	return (self.vm == nil || q.barred(d, self) == policy.Allow) && !q.surelyBlocked(d, self, peer) &&
-		table.MayAllow(d, self.addr, peer.addr, q.proto, q.port)
+		table.MayAllow(d, self.addr, peer.addr, q.proto, q.port, peer.covering...)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -20,16 +21,22 @@ type end struct {
 	addr policy.Addr
 	// masqueraded says that the end is a VM of this cloud, which shows only its host's address.
 	masqueraded bool
+	// name is set for an end that has only a DNS name. covering has the patterns that cover that, or the names for which its address was given.
+	name     string
+	covering []domain.Digest
 }
 
 // findEnd finds a VM by its id, name or address. Any other address stays bare, whoever has it.
 func findEnd(c *frame.Caller, st *store.View, field, ref string) (end, error) {
+	if e, isName, err := namedEnd(field, ref); isName {
+		return e, err
+	}
 	if addr, err := netip.ParseAddr(strings.TrimSpace(ref)); err == nil && addr.Is4() {
 		return end{vm: st.VMAt(c.Tenant, policy.AddrFrom(addr)), addr: policy.AddrFrom(addr)}, nil
 	}
 	v := st.VM(c.Tenant, view.VMRef(ref))
 	if v == nil {
-		return end{}, frame.Fail(client.CodeNotFound, field, "there is no VM %.80q: give a VM's name or id, or an IPv4 address", ref)
+		return end{}, frame.Fail(client.CodeNotFound, field, "there is no VM %.80q: give a VM's name or id, an IPv4 address, or dns:NAME", ref)
 	}
 	return end{vm: v, addr: v.Addr}, nil
 }
@@ -40,6 +47,9 @@ func (e end) String() string {
 	}
 	if e.masqueraded {
 		return "a VM with no floating address"
+	}
+	if e.name != "" {
+		return domain.Mark + e.name
 	}
 	return e.addr.String()
 }

@@ -26,6 +26,7 @@ func (q *question) judge() (out client.Explanation) {
 		return q.explainQuery(out.Version)
 	}
 	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
+	q.noteLookup(&out.Egress)
 	if q.arrival != nil && out.Ingress.Allowed {
 		q.judgeArrival(&out)
 	}
@@ -50,6 +51,9 @@ func (q *question) masquerade(egress *client.Side) {
 // side judges the flow by the rules of one end.
 func (q *question) side(d policy.Direction, self, peer end) client.Side {
 	out := client.Side{Address: self.addr.String()}
+	if self.name != "" {
+		out.Address = self.String()
+	}
 	if self.vm == nil {
 		out.Allowed, out.Reason = q.outsider(d, self)
 		return out
@@ -78,16 +82,17 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 		names = append(names, g.Name)
 		for _, r := range g.Rules {
 			switch {
-			case r.Matches(d, q.proto, q.port, peer.addr, peerGroups) && (!peer.masqueraded || r.AdmitsAnyone()):
+			case q.covers(&r, d, peer, peerGroups):
 				rule := view.Rule(q.st, g, r)
 				out.Matches = append(out.Matches, client.Match{Group: client.GroupID(g.ID.String()), GroupName: g.Name, Rule: rule})
 				reason := fmt.Sprintf("%s is in %s, which allows %s", self, g.Name, ruletext.Format(rule))
-				if r.Peer != 0 {
+				if r.Peer != 0 && rule.PeerDNS == "" {
 					reason += ", and " + q.membership(peer, r.Peer)
 				}
 				reasons = append(reasons, reason)
+			case peer.name != "" && q.st.FindDomain(r.Peer) == nil: // Its addresses are not known.
 			case r.Matches(d, q.proto, q.port, r.CIDR.Addr, []id.Group{r.Peer}) && len(nearMisses) < view.NamedInProblem:
-				nearMisses = append(nearMisses, fmt.Sprintf("%s allows %s, which does not include %s", g.Name, ruletext.Format(view.Rule(q.st, g, r)), peer)+q.whyUnlisted(peer, r.Peer))
+				nearMisses = append(nearMisses, fmt.Sprintf("%s allows %s, which does not include %s", g.Name, ruletext.Format(view.Rule(q.st, g, r)), peer)+q.whyUnlisted(peer, r.Peer)+q.whyUnnamed(peer, r.Peer))
 			}
 		}
 	}
@@ -112,6 +117,9 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 // outsider judges an address that is not one of the tenant's VMs. A free pool
 // address and another tenant's get the same answer.
 func (q *question) outsider(d policy.Direction, self end) (allowed bool, reason string) {
+	if self.name != "" {
+		return true, fmt.Sprintf("%s is outside, so it needs no rule; an address of it that is closed or blocked stays so", self)
+	}
 	addr := self.addr
 	switch v := q.st.Holder(addr); {
 	case self.masqueraded && nat.Carries(q.proto, q.port):

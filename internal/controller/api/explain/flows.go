@@ -177,12 +177,18 @@ func (l *flowListing) namesOn(h id.Host) string {
 	return strings.Join(names, ", ")
 }
 
+// flowKind is what the flows with one verdict share. An older flow has all the domains of a later one, so their number tells them apart.
+type flowKind struct {
+	flow.Carried
+	domains int
+}
+
 func (l *flowListing) describeConnections(found *vm.Flows) {
 	const alwaysJudged = 10
 	l.out.TotalConnections = found.AllConnections
-	verdicts, began := map[flow.Carried]client.Explanation{}, time.Now()
+	verdicts, began := map[flowKind]client.Explanation{}, time.Now()
 	for _, c := range found.Connections {
-		peer := end{addr: c.PeerAddr}
+		peer := end{addr: c.PeerAddr, covering: c.Domains}
 		if c.PeerVM != 0 {
 			peer.vm = l.st.VM(l.vm.Tenant, model.VMRef{ID: c.PeerVM})
 		}
@@ -191,13 +197,13 @@ func (l *flowListing) describeConnections(found *vm.Flows) {
 			l.out.TotalConnections--
 			continue
 		}
-		kind := flow.Carried{PeerAddr: c.PeerAddr, Floating: c.Floating, Service: c.Service, Proto: c.Proto, Outbound: c.Outbound}
+		kind := flowKind{flow.Carried{PeerAddr: c.PeerAddr, Floating: c.Floating, Service: c.Service, Proto: c.Proto, Outbound: c.Outbound}, len(c.Domains)}
 		if _, judged := verdicts[kind]; !judged {
 			if len(verdicts) >= alwaysJudged && time.Since(began) > judgingTime {
 				l.gap("finding their rules took too long to list more than %d connections: name a peer to see others", len(l.out.Connections))
 				return
 			}
-			verdicts[kind] = l.judge(&kind, peer)
+			verdicts[kind] = l.judge(&kind.Carried, peer)
 		}
 		l.out.Connections = append(l.out.Connections, describeConnection(&c, peer, verdicts[kind]))
 	}
@@ -234,6 +240,7 @@ func describeEnds(outbound bool, peer end, proto uint8, caller, service uint16) 
 
 func describeConnection(c *vm.Connection, peer end, why client.Explanation) client.Connection {
 	out := client.Connection{FlowEnds: describeEnds(c.Outbound, peer, c.Proto, c.Caller, c.Service), State: c.StateName(), IdleSeconds: int(c.Idle / time.Second), Allowed: why.Allowed}
+	out.DNSNames = c.Names
 	if c.Floating != 0 {
 		out.Public = c.Floating.String()
 	} else if c.Public.Addr != 0 {

@@ -59,6 +59,9 @@ func (l *flowListing) describeRefusals(found *vm.Flows, now model.Time) {
 			l.ruleless = append(l.ruleless, ruleless{len(l.out.Refusals), vms})
 		}
 		ends := describeEnds(!r.Inbound, peer, r.Proto, r.Caller, r.Service)
+		if ends.DNSNames = r.Names; r.Name != "" {
+			ends.DNSNames = []string{r.Name}
+		}
 		l.out.Refusals = append(l.out.Refusals, client.RefusedPacket{FlowEnds: ends, At: l.st.Calendar().Date(at).Time(), Reason: r.Reason.Name(), Description: r.Reason.String(), Packets: r.Packets})
 	}
 	if found.RefusalsLost {

@@ -17,7 +17,7 @@ func (q *question) groupsOf(e end) (groups []id.Group) {
 		return e.vm.Groups
 	}
 	for _, l := range q.st.Lists(q.tenant) {
-		if !e.masqueraded && l.Holds(e.addr) {
+		if !e.masqueraded && e.name == "" && l.Holds(e.addr) {
 			groups = append(groups, l.ID)
 		}
 	}

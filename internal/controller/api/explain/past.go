@@ -177,6 +177,9 @@ type excerpt struct {
 
 // addEnd is findEnd for the past.
 func (e *excerpt) addEnd(ctx context.Context, field, ref string) (end, error) {
+	if named, isName, err := namedEnd(field, ref); isName {
+		return named, err
+	}
 	parsed, err := netip.ParseAddr(strings.TrimSpace(ref))
 	if err != nil || !parsed.Is4() {
 		v := e.past.VM(ctx, e.Tenant.ID, view.VMRef(ref))
@@ -230,6 +233,8 @@ func (e *excerpt) addVM(ctx context.Context, v *model.VM) {
 			g.Rules = append(g.Rules, r.Rule)
 			if list, isList := model.ListNamed(r.PeerName); isList {
 				e.nameList(r.Rule.Peer, list)
+			} else if pattern, isDomain := model.DomainNamed(r.PeerName); isDomain {
+				e.nameDomain(r.Rule.Peer, pattern)
 			} else if r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
 				e.Groups[r.Rule.Peer] = &model.Group{ID: r.Rule.Peer, Tenant: v.Tenant, Name: r.PeerName}
 			}

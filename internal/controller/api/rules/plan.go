@@ -116,7 +116,7 @@ func (p *plan) reach(whole *policyfile.File) error {
 			if rule.PeerList != "" && !kept[spec.PeerName] {
 				return noListInFile(rule, whole)
 			}
-			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && !kept[spec.PeerName] {
+			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && rule.PeerDNS == "" && !kept[spec.PeerName] {
 				return atLine(rule.Line, frame.Fail(client.CodeInvalid, "", "the file has no group %.80q: add it, or change the rule", rule.PeerGroup))
 			}
 			after = append(after, spec)
@@ -256,10 +256,14 @@ func appendUncovered(parts []portRange, spec model.RuleSpec, others []model.Rule
 
 func coversButForPorts(wide, narrow model.RuleSpec) bool {
 	w, n := wide.Rule, narrow.Rule
+	widePattern, isDomain := model.DomainNamed(wide.PeerName)
+	narrowPattern, alsoDomain := model.DomainNamed(narrow.PeerName)
 	switch {
 	case w.Direction != n.Direction || w.Proto != n.Proto && w.Proto != policy.AnyProto,
 		policy.Time(wide.Term.Expires).Before(policy.Time(narrow.Term.Expires)):
 		return false
+	case isDomain && alsoDomain:
+		return widePattern.Includes(narrowPattern)
 	case wide.PeerName != "":
 		return wide.PeerName == narrow.PeerName && w.Peer == n.Peer
 	case narrow.PeerName != "":

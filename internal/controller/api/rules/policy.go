@@ -63,6 +63,11 @@ func (s routes) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 		p.names = make(map[id.Group]string, len(p.groups))
 		for _, g := range p.groups {
 			p.names[g.ID] = g.Name
+			for _, r := range g.Rules {
+				if d := st.FindDomain(r.Peer); d != nil {
+					p.names[d.ID] = d.PeerName()
+				}
+			}
 		}
 		p.lists = st.Lists(t.ID)
 		for _, l := range p.lists {

@@ -29,6 +29,7 @@ type previewer struct {
 	tenant  id.Tenant
 	changed map[id.Group]model.Diff[model.Group]
 	lists   []model.Diff[model.AddressList]
+	domains map[id.Group]*model.Domain // that the change starts or ends
 	steps   int
 }
 
@@ -43,6 +44,10 @@ type side struct {
 
 func newPreviewer(st *store.View, tenant id.Tenant, dry apply.Preview) *previewer {
 	p := &previewer{state: st, tenant: tenant, lists: dry.Lists, changed: map[id.Group]model.Diff[model.Group]{}}
+	p.domains = make(map[id.Group]*model.Domain, len(dry.Domains))
+	for _, d := range dry.Domains {
+		p.domains[d.Either().ID] = d.Either()
+	}
 	for _, d := range dry.Groups {
 		p.changed[cmp.Or(d.After, d.Before).ID] = d
 	}
@@ -156,6 +161,9 @@ func (p *previewer) spec(g *model.Group, r policy.Rule) model.RuleSpec {
 func (p *previewer) peerName(peer id.Group) string {
 	if g := cmp.Or(p.group(peer, true), p.group(peer, false)); g != nil {
 		return g.Name
+	}
+	if d := cmp.Or(p.state.FindDomain(peer), p.domains[peer]); d != nil {
+		return d.PeerName()
 	}
 	if l := p.state.FindList(peer); l != nil {
 		return l.PeerName()

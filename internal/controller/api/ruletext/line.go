@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -33,6 +34,11 @@ func Parse(line string) (client.Rule, *Error) {
 	switch {
 	case strings.HasPrefix(peer, policy.ListMark):
 		r.PeerList = cmp.Or(ListName(peer), peer)
+	case strings.HasPrefix(peer, domain.Mark):
+		pattern, _ := ParsePattern(peer) // Compile refuses a bad one.
+		r.PeerDNS = cmp.Or(string(pattern), peer)
+	case strings.HasPrefix(peer, "*.") && domain.Pattern(peer).Check() == nil || strings.Contains(string(hostIn(peer)), "."):
+		return r, wrong("peer_dns", "%.80q is neither a group nor a CIDR: for a DNS name, write dns:%s", peer, cmp.Or(string(hostIn(peer)), peer))
 	case strings.ContainsAny(peer, "/:") || strings.Count(peer, ".") == 3 && strings.Trim(peer, digits+".") == "":
 		r.CIDR = peer
 	default:
@@ -129,6 +135,8 @@ func Format(r client.Rule) string {
 	peer := cmp.Or(r.PeerName, string(r.PeerGroup), r.CIDR)
 	if r.PeerList != "" {
 		peer = policy.ListMark + r.PeerList
+	} else if r.PeerDNS != "" {
+		peer = domain.Mark + r.PeerDNS
 	}
 	return fmt.Sprintf("%s %s %s %s", r.Direction, formatTraffic(r), linkOf(r.Direction), peer) + formatTerm(r.Term)
 }

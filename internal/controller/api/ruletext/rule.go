@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -27,7 +28,7 @@ func wrong(field, format string, args ...any) *Error {
 	return &Error{Field: field, Message: fmt.Sprintf(format, args...)}
 }
 
-// Compile checks a rule. If its peer is a group given by name, or an address list, that name is
+// Compile checks a rule. If its peer is a group given by name, an address list or a DNS name, that name is
 // returned, as DescribeNamed takes it, for the caller to resolve.
 func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 	switch fold.Text(in.Direction) {
@@ -42,6 +43,8 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 		return r, "", err
 	}
 	switch group := fold.Text(in.PeerGroup); {
+	case in.PeerDNS != "":
+		peerName, err = compileDomain(in, r.Direction)
 	case in.PeerList != "" && (group != "" || in.CIDR != ""):
 		err = wrong("peer_list", "a rule has one peer: give only one of cidr, peer_group and peer_list")
 	case in.PeerList != "":
@@ -50,6 +53,8 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 		}
 	case strings.HasPrefix(group, policy.ListMark):
 		err = wrong("peer_group", "%.80q is an address list: give its name as peer_list", group)
+	case strings.HasPrefix(group, domain.Mark):
+		err = wrong("peer_group", "%.80q is a DNS name: give it as peer_dns", group)
 	case group != "" && in.CIDR != "":
 		err = wrong("cidr", "a rule has one peer: give cidr or peer_group, not both")
 	case group != "":
@@ -60,7 +65,7 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 	case in.CIDR != "":
 		r.CIDR, err = ParseCIDR(in.CIDR)
 	default:
-		err = wrong("cidr", "the rule has no peer: give peer_group, peer_list, or cidr (0.0.0.0/0 means anywhere)")
+		err = wrong("cidr", "the rule has no peer: give peer_group, peer_list, peer_dns, or cidr (0.0.0.0/0 means anywhere)")
 	}
 	return r, peerName, err
 }

@@ -64,6 +64,7 @@ func (s routes) createTenant(ctx context.Context, in *struct {
 	quotas.DiskMiB, quotas.Blocks = in.Body.Quota.DiskMiB, in.Body.Quota.Blocks
 	quotas.Snapshots, quotas.SnapshotMiB = in.Body.Quota.Snapshots, in.Body.Quota.SnapshotMiB
 	quotas.Lists, quotas.ListEntries = in.Body.Quota.AddressLists, in.Body.Quota.ListEntries
+	quotas.Domains = in.Body.Quota.DNSNames
 	result, err := s.Submit(ctx, &apply.Command{CreateTenant: &apply.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
 	if err != nil {
 		return nil, err
@@ -83,7 +84,7 @@ func (s routes) setQuota(ctx context.Context, in *struct {
 	}
 	result, err := s.Submit(ctx, &apply.Command{SetQuotas: &apply.SetQuotas{Tenant: frame.CallerOf(ctx).Tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
 		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks,
-		PatchLists: in.Body.AddressLists, PatchListEntries: in.Body.ListEntries, IfStill: read}})
+		PatchLists: in.Body.AddressLists, PatchListEntries: in.Body.ListEntries, PatchDomains: in.Body.DNSNames, IfStill: read}})
 	if err != nil {
 		return nil, err
 	}
@@ -143,10 +144,10 @@ func describeTenant(st *store.View, t model.Tenant) client.Tenant {
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
 			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
 			Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()), Blocks: new(q.BlockLimit()),
-			AddressLists: new(q.ListLimit()), ListEntries: new(q.EntryLimit()),
+			AddressLists: new(q.ListLimit()), ListEntries: new(q.EntryLimit()), DNSNames: new(q.DomainLimit()),
 		},
 		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
 			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB(),
-			AddressLists: len(st.Lists(t.ID)), ListEntries: model.CountEntries(st.Lists(t.ID))},
+			AddressLists: len(st.Lists(t.ID)), ListEntries: model.CountEntries(st.Lists(t.ID)), DNSNames: st.DomainCount(t.ID)},
 	}
 }

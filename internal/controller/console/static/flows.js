@@ -13,7 +13,7 @@ function draw(tenant, { connections, total_connections, refusals, total_refusals
   const rule = (match) => match && el("div", {}, link(path`/tenants/${tenant}/groups/${match.group}`, match.group_name), " ", code(ruleText(match.rule)));
   const ends = [
     { title: "Traffic", cell: (flow) => [`${flow.direction} `, code(flow.traffic)] },
-    { title: "Peer", cell: (flow) => [flow.peer_vm && [link(path`/tenants/${tenant}/vms/${flow.peer_vm}`, flow.peer_name), " "], code(flow.peer)] },
+    { title: "Peer", cell: (flow) => [flow.peer_vm && [link(path`/tenants/${tenant}/vms/${flow.peer_vm}`, flow.peer_name), " "], flow.dns_names && `${flow.dns_names.join(", ")} `, code(flow.peer)] },
     { title: "Source port", cell: (flow) => [code(String(flow.source_port)), flow.public && muted(` public ${flow.public}`)] },
   ];
   const connectionColumns = [
@@ -37,6 +37,6 @@ function draw(tenant, { connections, total_connections, refusals, total_refusals
 
 function list(columns, rows, total, none) {
   return el("div", {},
-    rows.length > 0 ? table(columns, rows, (row) => [row.direction, row.traffic, row.peer, row.source_port, row.reason].join(" ")) : empty(none),
+    rows.length > 0 ? table(columns, rows, (row) => [row.direction, row.traffic, row.peer, row.dns_names, row.source_port, row.reason].join(" ")) : empty(none),
     total > rows.length && el("p", { class: "muted more" }, `These are the latest ${rows.length} of ${number(total)}.`));
 }

@@ -62,10 +62,11 @@ export function vmView(tenant, name, operator) {
   ];
 }
 
-function drops({ counts, flow_limit }) {
+function drops({ counts, refused_names, flow_limit }) {
   const columns = [{ title: "Reason", cell: (count) => count.description }, numeric("Sent by it", (count) => count.from), numeric("Sent to it", (count) => count.to)];
   return [
     counts.length > 0 ? table(columns, counts) : empty("Its host has dropped none."),
+    refused_names.length > 0 && table([{ title: "Refused DNS name", cell: ({ name }) => code(name) }, numeric("Queries", ({ queries }) => queries)], refused_names),
     el("p", { class: "muted more" }, `A call that the rules refuse counts for the VM that was called. This one has room for ${plural(flow_limit, "connection")}.`),
   ];
 }

@@ -24,7 +24,7 @@ func (c *Command) DryRun(s *store.View) (Preview, *model.Error) {
 	if err != nil {
 		return Preview{}, err
 	}
-	return Preview{Ops: *e.Of(c.Change.Tenant), Groups: e.Groups, VMs: e.VMs, Blocks: e.Blocks, Lists: e.Lists, Quarantines: ed.Quarantines}, nil
+	return Preview{Ops: *e.Of(c.Change.Tenant), Groups: e.Groups, VMs: e.VMs, Blocks: e.Blocks, Lists: e.Lists, Domains: e.Domains, Quarantines: ed.Quarantines}, nil
 }
 
 func (w *write) change(c *change.Change) *model.Error {
@@ -111,11 +111,12 @@ func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *model.Error {
 // Preview is what a change would do.
 type Preview struct {
 	Ops []policy.Op
-	// Groups, VMs and Lists hold each object that would differ.
-	Groups []model.Diff[model.Group]
-	VMs    []model.Diff[model.VM]
-	Lists  []model.Diff[model.AddressList]
-	Blocks []model.BlockChange
+	// Groups, VMs, Lists and Domains hold each object that would differ.
+	Groups  []model.Diff[model.Group]
+	VMs     []model.Diff[model.VM]
+	Lists   []model.Diff[model.AddressList]
+	Domains []model.Diff[model.Domain]
+	Blocks  []model.BlockChange
 	// Quarantines are those that the whole tenant would have.
 	Quarantines []model.Quarantine
 }

@@ -167,6 +167,7 @@ type SetQuotas struct {
 	PatchBlocks      *int `cbor:"460,keyasint,omitzero"`
 	PatchLists       *int `cbor:"1280,keyasint,omitzero"`
 	PatchListEntries *int `cbor:"1281,keyasint,omitzero"`
+	PatchDomains     *int `cbor:"1300,keyasint,omitzero"`
 	// IfStill, if set, refuses the command unless the tenant has just these quotas.
 	IfStill *model.Quotas `cbor:"461,keyasint,omitzero"`
 }

@@ -27,6 +27,9 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 		t := w.EditTenant(diff.Either().Tenant)
 		t.PolicyVersion, t.GroupsVersion = w.version, w.version
 	}
+	for _, diff := range e.Domains {
+		w.StoreDomain(diff)
+	}
 	for _, diff := range e.Lists {
 		w.StoreList(diff)
 		t := w.EditTenant(diff.Either().Tenant)

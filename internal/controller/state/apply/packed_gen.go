@@ -1176,7 +1176,7 @@ func readPackedCreateTenant(r *pack.Reader, x *CreateTenant) {
 func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Tenant != 0, 0)
-	has1 |= pack.Bit(x.Quotas.VMs != 0 || x.Quotas.CPUs != 0 || x.Quotas.MemoryMiB != 0 || x.Quotas.Groups != 0 || x.Quotas.Rules != 0 || x.Quotas.RulesPerGroup != 0 || x.Quotas.GroupsPerVM != 0 || x.Quotas.MembersPerGroup != 0 || x.Quotas.Floating != nil || x.Quotas.TextMiB != nil || x.Quotas.DiskMiB != nil || x.Quotas.Snapshots != nil || x.Quotas.SnapshotMiB != nil || x.Quotas.Blocks != nil || x.Quotas.Lists != nil || x.Quotas.ListEntries != nil, 1)
+	has1 |= pack.Bit(x.Quotas.VMs != 0 || x.Quotas.CPUs != 0 || x.Quotas.MemoryMiB != 0 || x.Quotas.Groups != 0 || x.Quotas.Rules != 0 || x.Quotas.RulesPerGroup != 0 || x.Quotas.GroupsPerVM != 0 || x.Quotas.MembersPerGroup != 0 || x.Quotas.Floating != nil || x.Quotas.TextMiB != nil || x.Quotas.DiskMiB != nil || x.Quotas.Snapshots != nil || x.Quotas.SnapshotMiB != nil || x.Quotas.Blocks != nil || x.Quotas.Lists != nil || x.Quotas.ListEntries != nil || x.Quotas.Domains != nil, 1)
 	has1 |= pack.Bit(x.PatchDiskMiB != nil, 2)
 	has1 |= pack.Bit(x.Patch != nil, 3)
 	has1 |= pack.Bit(x.PatchSnapshots != nil, 4)
@@ -1185,6 +1185,7 @@ func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	has1 |= pack.Bit(x.IfStill != nil, 7)
 	has1 |= pack.Bit(x.PatchLists != nil, 8)
 	has1 |= pack.Bit(x.PatchListEntries != nil, 9)
+	has1 |= pack.Bit(x.PatchDomains != nil, 10)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Tenant))
@@ -1216,11 +1217,14 @@ func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	if has1&(1<<9) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.PatchListEntries)))
 	}
+	if has1&(1<<10) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.PatchDomains)))
+	}
 	return b
 }
 
 func readPackedSetQuotas(r *pack.Reader, x *SetQuotas) {
-	has1 := r.Mask(10)
+	has1 := r.Mask(11)
 	if has1&(1<<0) != 0 {
 		x.Tenant = id.Tenant(r.Number())
 	}
@@ -1258,6 +1262,10 @@ func readPackedSetQuotas(r *pack.Reader, x *SetQuotas) {
 	if has1&(1<<9) != 0 {
 		x.PatchListEntries = new(int)
 		(*x.PatchListEntries) = int(r.Number())
+	}
+	if has1&(1<<10) != 0 {
+		x.PatchDomains = new(int)
+		(*x.PatchDomains) = int(r.Number())
 	}
 }
 
@@ -3182,6 +3190,7 @@ func appendPackedModelQuotas(b []byte, x *model.Quotas) []byte {
 	has1 |= pack.Bit(x.Blocks != nil, 13)
 	has1 |= pack.Bit(x.Lists != nil, 14)
 	has1 |= pack.Bit(x.ListEntries != nil, 15)
+	has1 |= pack.Bit(x.Domains != nil, 16)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.VMs))
@@ -3231,11 +3240,14 @@ func appendPackedModelQuotas(b []byte, x *model.Quotas) []byte {
 	if has1&(1<<15) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.ListEntries)))
 	}
+	if has1&(1<<16) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.Domains)))
+	}
 	return b
 }
 
 func readPackedModelQuotas(r *pack.Reader, x *model.Quotas) {
-	has1 := r.Mask(16)
+	has1 := r.Mask(17)
 	if has1&(1<<0) != 0 {
 		x.VMs = int(r.Number())
 	}
@@ -3291,6 +3303,10 @@ func readPackedModelQuotas(r *pack.Reader, x *model.Quotas) {
 	if has1&(1<<15) != 0 {
 		x.ListEntries = new(int)
 		(*x.ListEntries) = int(r.Number())
+	}
+	if has1&(1<<16) != 0 {
+		x.Domains = new(int)
+		(*x.Domains) = int(r.Number())
 	}
 }
 
@@ -5679,6 +5695,7 @@ var (
 		PatchBlocks      *int
 		PatchLists       *int
 		PatchListEntries *int
+		PatchDomains     *int
 		IfStill          *model.Quotas
 	}(SetQuotas{})
 	_ = struct {
@@ -5698,6 +5715,7 @@ var (
 		Blocks          *int
 		Lists           *int
 		ListEntries     *int
+		Domains         *int
 	}(model.Quotas{})
 	_ = struct {
 		Tenant  id.Tenant
@@ -6215,4 +6233,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x2494909d
+const PackedLayout = 0xbfb2a83d

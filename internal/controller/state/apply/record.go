@@ -66,7 +66,7 @@ func (w *write) recordChange(ed *change.Editor, e *change.Effect, quarantines []
 	}
 	r := w.record(ed.Tenant.ID, "")
 	r.Blocks, r.Lists, r.Forsaken = e.Blocks, model.ChangesOfLists(e.Lists), forsaken
-	w.recordDiffs(r, e.Groups, e.VMs)
+	w.recordDiffs(r, e.Groups, e.VMs, e.Domains...)
 	for _, d := range floating {
 		if d.After != nil {
 			r.Taken = append(r.Taken, d.After.Addr)
@@ -79,6 +79,6 @@ func (w *write) recordChange(ed *change.Editor, e *change.Effect, quarantines []
 	}
 }
 
-func (w *write) recordDiffs(r *model.Record, groups []model.Diff[model.Group], vms []model.Diff[model.VM]) {
-	change.RecordDiffs(w.View, w.version, r, groups, vms)
+func (w *write) recordDiffs(r *model.Record, groups []model.Diff[model.Group], vms []model.Diff[model.VM], domains ...model.Diff[model.Domain]) {
+	change.RecordDiffs(w.View, w.version, r, groups, vms, domains...)
 }

@@ -82,6 +82,7 @@ func (w *write) setQuotas(c *SetQuotas) *model.Error {
 		quotas.Snapshots, quotas.SnapshotMiB = cmp.Or(c.PatchSnapshots, t.Quotas.Snapshots), cmp.Or(c.PatchSnapshotMiB, t.Quotas.SnapshotMiB)
 		quotas.Blocks = cmp.Or(c.PatchBlocks, quotas.Blocks)
 		quotas.Lists, quotas.ListEntries = cmp.Or(c.PatchLists, t.Quotas.Lists), cmp.Or(c.PatchListEntries, t.Quotas.ListEntries)
+		quotas.Domains = cmp.Or(c.PatchDomains, t.Quotas.Domains)
 	}
 	if err := quotas.Check(); err != nil {
 		return err

@@ -105,7 +105,7 @@ func (w *write) removeTenant(t *store.TenantEntry) {
 	last := w.record(target, "delete the tenant")
 	last.Blocks, last.Deleted, last.Released = e.Blocks, t.Name, t.FloatingAddrs()
 	last.Lists = model.ChangesOfLists(e.Lists)
-	w.recordDiffs(last, e.Groups, e.VMs)
+	w.recordDiffs(last, e.Groups, e.VMs, e.Domains...)
 	if t.Quarantines != nil {
 		last.Cut = &[2][]model.Quarantine{t.Quarantines}
 	}

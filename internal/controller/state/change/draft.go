@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -20,6 +21,8 @@ type Draft struct {
 	VMs     overlay[id.VM, model.VM]
 	Groups  overlay[id.Group, model.Group]
 	Lists   overlay[string, model.AddressList] // of one tenant, by name
+	// domains are those that edits have named and the tenant lacks.
+	domains map[domain.Pattern]*model.Domain
 	// Claimed counts the addresses that new VMs have been given, and those of machines that were passed over, which go to the back.
 	Claimed int
 	Passed  []policy.Addr
@@ -126,12 +129,13 @@ func (d *Draft) Move(v *model.VM, to id.Host, pinned bool) {
 
 // Effect is a draft's net effect, and the ops that it comes to for each tenant.
 type Effect struct {
-	Groups []model.Diff[model.Group]
-	VMs    []model.Diff[model.VM]
-	Lists  []model.Diff[model.AddressList]
-	Blocks []model.BlockChange
-	Owing  []model.BlockChange // those that alter only what a block owes, and so show nowhere
-	Ops    []tenantOps
+	Groups  []model.Diff[model.Group]
+	VMs     []model.Diff[model.VM]
+	Lists   []model.Diff[model.AddressList]
+	Domains []model.Diff[model.Domain]
+	Blocks  []model.BlockChange
+	Owing   []model.BlockChange // those that alter only what a block owes, and so show nowhere
+	Ops     []tenantOps
 }
 
 type tenantOps struct {
@@ -152,6 +156,7 @@ func (d *Draft) Effect() *Effect {
 	e := &d.outcome
 	e.Groups, e.VMs = d.Groups.Net(sameGroup), d.VMs.Net(sameVM)
 	d.settleLists(e)
+	d.settleDomains(e)
 	for _, diff := range e.Groups {
 		g := diff.Either()
 		ops := e.Of(g.Tenant)

@@ -9,9 +9,11 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// newPeerID draws the id of a group or of an address list.
+// newPeerID draws the id of a group, an address list or a domain.
 func (d *Draft) newPeerID() id.Group {
-	return Issue(d.base, &d.Issued.Groups, 32, func(g id.Group) bool { return d.base.OwnerOfGroup(g) != 0 || d.base.FindList(g) != nil })
+	return Issue(d.base, &d.Issued.Groups, 32, func(g id.Group) bool {
+		return d.base.OwnerOfGroup(g) != 0 || d.base.FindList(g) != nil || d.base.FindDomain(g) != nil
+	})
 }
 
 // list returns one of the tenant's address lists as the edits so far have left it, or nil.

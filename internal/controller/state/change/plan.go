@@ -52,6 +52,9 @@ func (p *Planner) Plan(s *store.View, c *Change, actor *model.Token, version id.
 		}
 	}
 	e := ed.Effect()
+	if err := ed.checkDomains(e.Domains); err != nil {
+		return nil, nil, err
+	}
 	ed.WithholdRules(e.Of(c.Tenant))
 	ed.announceRenames(e)
 	return ed, e, covers(actor.Scope, e)

@@ -22,14 +22,16 @@ type recorder struct {
 
 // RecordDiffs adds to a record what the command of a version has done to groups and VMs. The state is that after it.
 // The record has its changes of address lists already.
-func RecordDiffs(s *store.View, version id.Version, r *model.Record, groups []model.Diff[model.Group], vms []model.Diff[model.VM]) {
+func RecordDiffs(s *store.View, version id.Version, r *model.Record, groups []model.Diff[model.Group], vms []model.Diff[model.VM], domains ...model.Diff[model.Domain]) {
 	rec := recorder{View: s, tenant: s.TenantOrNone(r.Tenant), version: version, lists: r.Lists}
 	for _, d := range groups {
 		if d.After == nil {
-			if rec.deleted == nil {
-				rec.deleted = map[id.Group]string{}
-			}
-			rec.deleted[d.Before.ID] = d.Before.Name
+			rec.noteDeleted(d.Before.ID, d.Before.Name)
+		}
+	}
+	for _, d := range domains {
+		if d.After == nil {
+			rec.noteDeleted(d.Before.ID, d.Before.PeerName())
 		}
 	}
 	for _, d := range groups {
@@ -38,6 +40,13 @@ func RecordDiffs(s *store.View, version id.Version, r *model.Record, groups []mo
 	for _, d := range vms {
 		r.VMs = append(r.VMs, rec.vm(d))
 	}
+}
+
+func (r *recorder) noteDeleted(peer id.Group, name string) {
+	if r.deleted == nil {
+		r.deleted = map[id.Group]string{}
+	}
+	r.deleted[peer] = name
 }
 
 func (r recorder) name(g id.Group) string {
@@ -49,6 +58,9 @@ func (r recorder) name(g id.Group) string {
 	}
 	if l := r.FindList(g); l != nil {
 		return l.PeerName()
+	}
+	if d := r.FindDomain(g); d != nil {
+		return d.PeerName()
 	}
 	if i := slices.IndexFunc(r.lists, func(c model.ListChange) bool { return c.ID == g }); i >= 0 {
 		return policy.ListMark + r.lists[i].Name

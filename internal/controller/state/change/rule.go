@@ -72,9 +72,15 @@ func (ed *Editor) rule(spec model.RuleSpec) (policy.Rule, *model.Error) {
 			return r, err
 		}
 		r.Peer = l.ID
+	} else if pattern, isDomain := model.DomainNamed(spec.PeerName); isDomain {
+		if err := spec.Check(); err != nil {
+			return r, err
+		}
+		r.Peer = ed.domainID(pattern)
 	} else if r.Peer != 0 || spec.PeerName != "" {
 		peer, err := ed.groupID("peer", model.GroupRef{ID: r.Peer, Name: spec.PeerName})
 		if err != nil {
+			hintAtDomain(err, &spec)
 			return r, err
 		}
 		r.Peer = peer
@@ -91,6 +97,9 @@ func (ed *Editor) describe(r policy.Rule) string {
 	}
 	if l := cmp.Or(ed.draftedList(r.Peer), ed.base.FindList(r.Peer)); l != nil {
 		return describeRule(r, l.PeerName())
+	}
+	if d := ed.findDomain(r.Peer); d != nil {
+		return describeRule(r, d.PeerName())
 	}
 	return describeRule(r, r.Peer.String())
 }

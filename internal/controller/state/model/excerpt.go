@@ -14,7 +14,8 @@ type Excerpt struct {
 	Floating []policy.Addr
 	Blocks   []*Block
 	// Lists have only the entries that hold one of the flow's addresses.
-	Lists []*AddressList
+	Lists   []*AddressList
+	Domains []*Domain
 	// Ends has the rules of each group that were to expire.
 	Ends map[id.Group][]RuleEnd
 }

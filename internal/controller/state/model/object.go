@@ -52,6 +52,7 @@ type Quotas struct {
 	Blocks      *int `cbor:"460,keyasint,omitzero"`
 	Lists       *int `cbor:"1280,keyasint,omitzero"`
 	ListEntries *int `cbor:"1281,keyasint,omitzero"`
+	Domains     *int `cbor:"1300,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.

@@ -23,7 +23,7 @@ type VMRef struct {
 // RuleSpec is a rule whose peer group may still be a name.
 type RuleSpec struct {
 	Rule policy.Rule `cbor:"1,keyasint"`
-	// PeerName, if set, is looked up and becomes the rule's peer: a group, or after policy.ListMark an address list.
+	// PeerName, if set, is looked up and becomes the rule's peer: a group, after policy.ListMark an address list, or after domain.Mark a pattern.
 	PeerName string `cbor:"2,keyasint,omitempty"`
 	// Description, if nil, lets AddRule keep the one that the rule has.
 	Description *string `cbor:"3,keyasint,omitzero"`
@@ -47,6 +47,9 @@ func (r *VMRef) Check() *Error {
 func (r *RuleSpec) Check() *Error {
 	if r == nil {
 		return nil
+	}
+	if pattern, isDomain := DomainNamed(r.PeerName); isDomain {
+		return cmp.Or(r.checkDomain(pattern), CheckText("description", r.Description))
 	}
 	name, _ := ListNamed(r.PeerName)
 	return cmp.Or(GroupRef{Name: name}.Check("peer"), CheckText("description", r.Description))

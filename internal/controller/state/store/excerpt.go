@@ -26,6 +26,9 @@ func (s *View) With(e *model.Excerpt) *View {
 	for _, l := range e.Lists {
 		past.StoreList(model.Diff[model.AddressList]{After: l})
 	}
+	for _, d := range e.Domains {
+		past.StoreDomain(model.Diff[model.Domain]{After: d})
+	}
 	for _, b := range e.Blocks {
 		past.StoreBlock(model.BlockChange{After: b})
 	}

@@ -113,6 +113,12 @@ func (s *View) ResolveRule(t id.Tenant, spec model.RuleSpec) (policy.Rule, bool)
 			return policy.Rule{}, false
 		}
 		spec.Rule.Peer = l.ID
+	} else if pattern, isDomain := model.DomainNamed(spec.PeerName); isDomain {
+		d := s.Domain(t, pattern)
+		if d == nil {
+			return policy.Rule{}, false
+		}
+		spec.Rule.Peer = d.ID
 	} else if spec.PeerName != "" {
 		peer := s.TenantOrNone(t).GroupID(model.GroupRef{ID: spec.Rule.Peer, Name: spec.PeerName})
 		if peer == 0 {

@@ -81,6 +81,10 @@ var Kinds = []Kind{
 		key: 1280, name: "address lists", all: (*View).AllLists, size: func(l *model.AddressList) int { return len(l.Entries) }, check: (*View).checkList,
 		put: func(s *Txn, l *model.AddressList) { s.StoreList(model.Diff[model.AddressList]{After: l}) },
 	},
+	&kind[model.Domain]{
+		key: 1300, name: "domains", all: (*View).AllDomains, check: (*View).checkDomain,
+		put: func(s *Txn, d *model.Domain) { s.StoreDomain(model.Diff[model.Domain]{After: d}) },
+	},
 	&kind[model.Group]{
 		key: 12, name: "groups", inPages: keyGroup, unpack: (*model.Group).Unpack, check: (*View).checkGroup,
 		put: func(s *Txn, g *model.Group) { s.StoreGroup(model.Diff[model.Group]{After: g}) },

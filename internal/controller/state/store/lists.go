@@ -66,13 +66,16 @@ func (s *View) List(owner id.Tenant, name string) *model.AddressList {
 // FindList returns the address list that a rule's peer stands for, or nil.
 func (s *View) FindList(peer id.Group) *model.AddressList { return s.lists.byID.Get(peer) }
 
-// PeerName is that of the group or the address list that one of a tenant's rules names. It is empty for any other id.
+// PeerName is that of the group, the address list or the domain that one of a tenant's rules names. It is empty for any other id.
 func (s *View) PeerName(owner id.Tenant, peer id.Group) string {
 	if peer == 0 {
 		return ""
 	}
 	if l := s.FindList(peer); l != nil && l.Tenant == owner {
 		return l.PeerName()
+	}
+	if d := s.FindDomain(peer); d != nil && d.Tenant == owner {
+		return d.PeerName()
 	}
 	return s.GroupName(owner, peer)
 }

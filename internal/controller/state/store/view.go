@@ -64,6 +64,7 @@ type tenancy struct {
 	operations operations
 	snapshots  diskSnapshots
 	lists      addressLists
+	domains    domains
 	schedules  schedules
 	signIns    signIns
 

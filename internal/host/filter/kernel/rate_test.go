@@ -251,10 +251,10 @@ var shapes = map[string]func(c *crowd, r *policy.Rule){
 	},
 }
 
-// BenchmarkFirstPacket sends datagrams that each need a whole verdict and a new record.
-func BenchmarkFirstPacket(b *testing.B) {
+// firstPackets sends datagrams that each need a whole verdict and a new record.
+func firstPackets() trial[talker] {
 	port := 0
-	first := func(b *testing.B, _, to talker) time.Duration {
+	return func(b *testing.B, _, to talker) time.Duration {
 		var sockets []int
 		for range burst {
 			fd := socket(b, unix.SOCK_DGRAM)
@@ -265,6 +265,10 @@ func BenchmarkFirstPacket(b *testing.B) {
 		}
 		return carry(b, to, sockets...)
 	}
+}
+
+func BenchmarkFirstPacket(b *testing.B) {
+	first := firstPackets()
 	b.Run("Blocks", func(b *testing.B) { besideNoBlocks(b, first) })
 	for name, shape := range shapes {
 		b.Run(name, func(b *testing.B) {

@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"maps"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -126,5 +128,6 @@ func (m *metered) Call(ctx context.Context, call vm.Call) (vm.Answer, error) {
 		return vm.Answer{}, vm.ErrNotRunning
 	}
 	drops, err := m.meter.Drops(call.VM)
-	return vm.Answer{Counters: &drops}, err
+	queries, queriesErr := m.meter.Refusals(call.VM, flow.QueryLane)
+	return vm.Answer{Counters: &drops, RefusedQueries: queries.List}, errors.Join(err, queriesErr)
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -101,3 +102,5 @@ func TestMeteringHidesNoDisks(t *testing.T) {
 		}
 	}
 }
+
+func (*twoVMs) Refusals(id.VM, flow.Lane) (flow.Refused, error) { return flow.Refused{}, nil }

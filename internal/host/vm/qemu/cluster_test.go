@@ -59,14 +59,14 @@ func startCluster(t *testing.T) *cluster { return startHosts(t, 2) }
 
 func startHosts(t *testing.T, hosts int) *cluster { return startMachines(t, 1, hosts) }
 
-func startMachines(t *testing.T, voters, hosts int) *cluster {
+func startMachines(t *testing.T, voters, hosts int, agentArgs ...string) *cluster {
 	image := guestImage(t)
 	oneCluster.Lock()
 	t.Cleanup(oneCluster.Unlock)
 	c := &cluster{t: t, dir: t.TempDir()}
 	var err error
 	c.Cluster, err = local.Start(t.Context(), local.Config{
-		Dir: c.dir, Binary: programPath, Voters: voters, Hosts: hosts, Pool: "10.64.0.0/24", Kernel: true, AgentArgs: []string{"--vms", "qemu"},
+		Dir: c.dir, Binary: programPath, Voters: voters, Hosts: hosts, Pool: "10.64.0.0/24", Kernel: true, AgentArgs: append(agentArgs, "--vms", "qemu"),
 	})
 	must(t, err)
 	t.Cleanup(func() {
