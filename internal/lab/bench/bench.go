@@ -102,9 +102,11 @@ type run struct {
 	names   names
 	changes *workload.Generator
 	prober  *workload.Prober
-	log     changeLog
-	reads   []record.Read
-	faults  []injected
+	// nextCall, unless it is nil, follows the last query.
+	nextCall *fleet.Order
+	log      changeLog
+	reads    []record.Read
+	faults   []injected
 	// edited is the last change sent, for reads to aim at.
 	edited *workload.Change
 }

@@ -56,7 +56,7 @@ type changeLog struct {
 	// placements are those of the VMs created, and moves what the cluster made of some afterwards.
 	placements []placement
 	moves      []record.Change
-	// swaps are those of address lists.
+	// swaps are those of address lists and of DNS names.
 	swaps []record.Change
 
 	// owed is how many more VMs' deletes than creates have been refused, less those that are being repeated.

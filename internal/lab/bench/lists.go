@@ -60,18 +60,26 @@ func recordEdition(edition int) (edits []record.Edit) {
 
 func (r *run) hasList(t workload.TenantIx) bool { return int(t) < len(r.spec.Tenants.Listed) }
 
-// loadList follows the tenant's groups. Its rule is beside the most that the workload draws.
+// loadList follows the tenant's groups.
 func (r *run) loadList(ctx context.Context, api *client.TenantClient, t workload.TenantIx) error {
 	if !r.hasList(t) {
 		return nil
-	}
-	if _, err := api.SetQuota(ctx, client.Quota{RulesPerGroup: new(workload.MaxRules + 1)}); err != nil {
-		return err
 	}
 	edits := []client.Edit{{PutAddressList: &client.PutAddressList{Name: listName, AddressListSpec: apiEdition(r.spec.Tenants.Listed[t], 0)}}}
 	for _, g := range allGroups(&r.world.Tenants[t]) {
 		rule := client.Rule{Direction: client.Ingress, Protocol: client.UDP, Ports: client.Ports(fmt.Sprint(listPort)), PeerList: listName}
 		edits = append(edits, client.Edit{AddRule: &client.AddRule{Group: r.names.groups[g], Rule: rule}})
+	}
+	return r.loadExtraRules(ctx, api, edits)
+}
+
+// loadExtraRules makes room for one rule each way in a group, beside the most that the workload draws.
+func (r *run) loadExtraRules(ctx context.Context, api *client.TenantClient, edits []client.Edit) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	if _, err := api.SetQuota(ctx, client.Quota{RulesPerGroup: new(workload.MaxRules + 1)}); err != nil {
+		return err
 	}
 	var options []client.WriteOption
 	if r.loadsCold() {
@@ -120,15 +128,18 @@ func (r *run) swapLists(ctx, answering context.Context, flying *sync.WaitGroup) 
 		flying.Go(func() {
 			editions := [2]client.AddressListSpec{apiEdition(size, 0), apiEdition(size, 1)}
 			for at, edition := rand.N(gap), 1; at < r.spec.Length() && r.until(ctx, at); at, edition = max(at+gap, fleet.Now().Sub(r.start)), edition+1 {
-				r.swapList(answering, workload.TenantIx(t), editions[edition%2], recordEdition(edition))
+				r.swap(workload.TenantIx(t), recordEdition(edition), func() (*client.Change, error) {
+					return r.names.tenants[t].PutAddressList(answering, listName, editions[edition%2], client.NoRetryOverloaded())
+				})
 			}
 		})
 	}
 }
 
-func (r *run) swapList(ctx context.Context, t workload.TenantIx, spec client.AddressListSpec, edits []record.Edit) {
+// swap makes and records a change of a list, or of DNS names.
+func (r *run) swap(t workload.TenantIx, edits []record.Edit, write func() (*client.Change, error)) record.Outcome {
 	c := record.Change{Tenant: tenantNumber(t), Due: fleet.Now(), Edits: edits}
-	reply, err := r.names.tenants[t].PutAddressList(ctx, listName, spec, client.NoRetryOverloaded())
+	reply, err := write()
 	c.Sent, c.Answered = c.Due, fleet.Now()
 	if c.Outcome, c.Overloaded, _ = outcomeOf(reply, err); reply != nil {
 		c.Version = record.Version(reply.Version)
@@ -139,6 +150,7 @@ func (r *run) swapList(ctx context.Context, t workload.TenantIx, spec client.Add
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.log.swaps = append(r.log.swaps, c)
+	return c.Outcome
 }
 
 // swapTimes is nil if there was no swap.
@@ -169,6 +181,6 @@ func (r *run) callerOrder() (o fleet.Order, ok bool) {
 
 func (r *Report) writeListSwaps(w io.Writer) {
 	if t := r.ListSwapsMs; t != nil {
-		fmt.Fprintf(w, "list swaps: %d; ms p50 %v p99 %v max %v\n", t.Count, t.P50, t.P99, t.Max)
+		fmt.Fprintf(w, "swaps of lists and names: %d; ms p50 %v p99 %v max %v\n", t.Count, t.P50, t.P99, t.Max)
 	}
 }

@@ -133,7 +133,7 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 	if err := forEach(ctx, len(rest), atOnce, func(ctx context.Context, i int) error { return r.loadChange(ctx, api, nil, rest[i]) }); err != nil {
 		return err
 	}
-	return r.loadList(ctx, api, t)
+	return errors.Join(r.loadList(ctx, api, t), r.loadNames(ctx, api, t))
 }
 
 // coldEdits is the size of a cold load's changes. Each stays an open operation until its hosts start, and costs every report of one of its VMs by its size.
@@ -203,7 +203,7 @@ func refusedAsOverloaded(err error) bool {
 func (r *run) firstLoad() []record.Change {
 	changes := make([]record.Change, len(r.world.Tenants))
 	for t := range changes {
-		changes[t] = record.Change{Tenant: tenantNumber(workload.TenantIx(t)), Outcome: record.Initial, Edits: r.firstList(workload.TenantIx(t))}
+		changes[t] = record.Change{Tenant: tenantNumber(workload.TenantIx(t)), Outcome: record.Initial, Edits: append(r.firstList(workload.TenantIx(t)), r.firstNames(workload.TenantIx(t))...)}
 		for _, e := range firstEdits(r.world, &r.world.Tenants[t]) {
 			changes[t].Edits = appendEdit(changes[t].Edits, r.world, e)
 		}

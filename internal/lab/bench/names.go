@@ -210,6 +210,9 @@ func (n *names) readRule(r client.Rule) (record.Rule, error) {
 		}
 		rule.Low, rule.High = uint16(low), uint16(high)
 	}
+	if rule.PeerGroup = domainOf(r.PeerDNS); rule.PeerGroup != 0 {
+		return rule, nil
+	}
 	if r.PeerList == listName {
 		rule.PeerGroup = theList
 		return rule, nil

@@ -45,6 +45,7 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	defer giveUp()
 	var jobs, flying sync.WaitGroup
 	r.swapLists(ctx, answering, &flying)
+	r.swapNames(ctx, answering, &flying)
 	for _, job := range []func(context.Context) error{
 		func(ctx context.Context) error { r.sendChanges(ctx, answering, &flying); return nil },
 		r.sendProbes, r.sendReads, r.raceReads, r.injectFaults, r.profile, r.showProgress,

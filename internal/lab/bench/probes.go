@@ -42,6 +42,13 @@ func (r *run) sendProbes(ctx context.Context) error {
 func (r *run) nextOrder() (o fleet.Order, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.nextCall != nil {
+		o, r.nextCall = *r.nextCall, nil
+		return o, true
+	}
+	if r.spec.Tenants.Named > 0 && r.KernelHosts == 0 && rand.Float64() < lookupShare {
+		return r.lookupOrder()
+	}
 	if len(r.spec.Tenants.Listed) > 0 && r.KernelHosts == 0 && rand.Float64() < callerShare {
 		return r.callerOrder()
 	}

@@ -35,7 +35,7 @@ type Report struct {
 	StagesMs *StageReport  `json:"stages_ms,omitempty"`
 	Queues   []QueueSecond `json:"queues,omitempty"`
 	Flood    *FloodReport  `json:"flood,omitempty"`
-	// ListSwapsMs are the times to enforced of the swaps of address lists, which are not among the changes.
+	// ListSwapsMs are the times to enforced of the swaps of address lists and of DNS names, which are not among the changes.
 	ListSwapsMs *Times `json:"list_swaps_ms,omitempty"`
 	// NotEnforced counts the changes that were not enforced, by cause.
 	NotEnforced map[string]int `json:"not_enforced,omitempty"`

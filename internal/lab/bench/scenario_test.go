@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
@@ -187,6 +189,30 @@ func TestListsAreSwappedAcrossAFailoverAndAPausedHost(t *testing.T) {
 		})
 		if report.ListSwapsMs == nil || report.ListSwapsMs.Count < 4 || !delivered {
 			t.Errorf("the swaps are %+v, and a listed caller got in: %t", report.ListSwapsMs, delivered)
+		}
+	})
+}
+
+func TestNamesAreSwappedAcrossAFailoverAndAPausedHost(t *testing.T) {
+	scenario(t, 6, func(t *testing.T, spec *workload.Spec) {
+		spec.Tenants.Named, spec.Tenants.NameSwapsPerS, spec.Groups.RestrictedEgressShare = 3, 10, 0.9
+		spec.Faults = []workload.Fault{
+			{AtS: 1, ForS: 2, Kind: workload.Kill, Target: workload.Leader, Count: 1}, {AtS: 3.5, ForS: 1, Kind: workload.Pause, Target: workload.Hosts, Count: 1},
+		}
+		report, rec := mustPass(t, spec, options(t))
+		ports, seen := map[record.Tag]uint16{}, map[[2]uint16]bool{}
+		for _, s := range rec.Sends {
+			if fleet.Outside.Contains(policy.Addr(s.Dst)) {
+				ports[s.Tag] = s.DstPort
+			}
+		}
+		for _, f := range rec.Fates {
+			if port, isOut := ports[f.Tag]; isOut {
+				seen[[2]uint16{port, uint16(f.Verdict)}] = true
+			}
+		}
+		if report.ListSwapsMs == nil || len(seen) != 4 {
+			t.Errorf("the swaps are %+v, and the ports and verdicts of queries and calls are %v", report.ListSwapsMs, seen)
 		}
 	})
 }

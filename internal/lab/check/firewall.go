@@ -21,6 +21,7 @@ type firewall struct {
 	forced  []forcedStep // rising in both step and time
 	probes  Probes
 	refuted map[*record.Edit]step
+	answers map[told][]*flight
 }
 
 // forcedStep says that the firewall had reached a step by the end of a flight.
@@ -32,7 +33,7 @@ type forcedStep struct {
 func (t *tenant) checkPackets() {
 	slices.SortFunc(t.flights, func(a, b flight) int { return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(a.Tag, b.Tag)) })
 	connect(t.flights)
-	w := firewall{tenant: t, refuted: t.refuted()}
+	w := firewall{tenant: t, refuted: t.refuted(), answers: answersIn(t.flights)}
 	for i := range t.flights {
 		w.judge(&t.flights[i])
 	}

@@ -48,6 +48,9 @@ func (c *checker) describeFlight(f *flight) string {
 	text := fmt.Sprintf("%s %d (%v from VM %d at %v:%d on host %d to VM %d at %v:%d), sent at %s",
 		[...]string{"packet", "packet", "reply", "SYN-ACK"}[f.Role], f.Tag, f.Proto,
 		f.From, f.Src, f.SrcPort, f.Host, f.receiver().vm, f.Dst, f.DstPort, c.when(f.At))
+	if f.Asks != 0 {
+		text += " to ask for " + f.Asks.String()
+	}
 	if f.fate == nil {
 		return text + " and vanished"
 	}

@@ -32,10 +32,12 @@ type view struct {
 	began, now record.Time
 	hopeful    bool
 	refuted    map[*record.Edit]step
+	firewall   *firewall
+	packet     *flight
 }
 
 func (w *firewall) view(f *flight, hopeful bool) view {
-	return view{&w.history, w.rec.Pools, f.start, f.end, hopeful, w.refuted}
+	return view{&w.history, w.rec.Pools, f.start, f.end, hopeful, w.refuted, w, f}
 }
 
 func (v *view) vm(id record.VM, k step) (vmState, step) {
@@ -104,11 +106,13 @@ func (v *view) leave(f *flow, k step) (got leave, next step) {
 			rules, changes := v.rules(g, k)
 			next = min(next, changes)
 			for _, r := range rules {
-				if r.Egress != egress || !covers(r, f) {
+				if r.Egress != egress || !covers(r, f) && !r.PeerGroup.IsDomain() {
 					continue
 				}
 				named := names(r, peer, peerGroups)
-				if r.PeerGroup.IsList() {
+				if r.PeerGroup.IsDomain() {
+					named = v.byName(r, f)
+				} else if r.PeerGroup.IsList() {
 					named, changes = v.listed(r.PeerGroup, peer, k)
 					next = min(next, changes)
 				}

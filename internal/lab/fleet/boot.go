@@ -102,6 +102,10 @@ func (b *boot) send(o Order) {
 	if g == nil {
 		return
 	}
+	if o.Asks != 0 {
+		b.ask(g, o.Send)
+		return
+	}
 	var send func([]byte)
 	if o.From == 0 {
 		send = b.path.(userspacePath).FromUplink

@@ -42,7 +42,7 @@ func newUserspacePath(h *packedHost, b *boot) (userspacePath, error) {
 	if err != nil {
 		return userspacePath{}, err
 	}
-	return userspacePath{userspace.Serve(tunnel, userspace.Config{Host: h.enrolled.ID, Now: h.clock.Now, Observe: b.dropped}), tunnel}, nil
+	return userspacePath{userspace.Serve(tunnel, userspace.Config{Host: h.enrolled.ID, Now: h.clock.Now, Observe: b.dropped, Uplink: b.left}), tunnel}, nil
 }
 
 func (u userspacePath) open() (leasedFilter, func(), error) { return u.Filter, func() {}, nil }

@@ -144,7 +144,9 @@ func (r Rule) String() string {
 	if r.Both {
 		way = "with"
 	}
-	if r.PeerGroup != 0 {
+	if r.PeerGroup.IsDomain() {
+		peer = "dns:" + Name(r.PeerGroup).String()
+	} else if r.PeerGroup != 0 {
 		peer = fmt.Sprint("group ", r.PeerGroup)
 	}
 	return fmt.Sprintf("%v/%d-%d %s %s", r.Proto, r.Low, r.High, way, peer)

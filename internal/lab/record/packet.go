@@ -100,6 +100,7 @@ type Send struct {
 	SrcPort, DstPort uint16
 	Proto            Proto
 	Role             Role
+	Query
 }
 
 // Verdict is what became of a packet.

@@ -72,8 +72,8 @@ func newReplica() *replica.Replica {
 
 // record writes a snapshot of the workload's first load, and the log of its phases up to a time. Both depend on the seed alone.
 func record(ctx context.Context, spec *workload.Spec, until time.Duration, to files) error {
-	if len(spec.Tenants.Blocked)+len(spec.Tenants.Listed) > 0 || slices.ContainsFunc(spec.Phases, func(p workload.Phase) bool { return p.BlockShare > 0 || p.TTLShare > 0 }) {
-		return errors.New("the replay has no blocks, no address lists, and no rules that expire")
+	if len(spec.Tenants.Blocked)+len(spec.Tenants.Listed)+spec.Tenants.Named > 0 || slices.ContainsFunc(spec.Phases, func(p workload.Phase) bool { return p.BlockShare > 0 || p.TTLShare > 0 }) {
+		return errors.New("the replay has no blocks, no address lists, no DNS names, and no rules that expire")
 	}
 	r := &recorder{replica: newReplica(), world: workload.NewWorld(spec), rng: rand.New(rand.NewPCG(uint64(spec.Seed), 0)), rolling: map[id.Tenant]id.Version{}}
 	r.load()

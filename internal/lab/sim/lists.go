@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -28,6 +29,8 @@ const callers = 3
 type listing struct {
 	names map[id.Group]string
 	made  int
+	// domains is nil unless rules have DNS names too.
+	domains map[id.Group]record.Name
 }
 
 // RunLists simulates one seed in which rules name address lists, and those are swapped all the time.
@@ -136,11 +139,13 @@ func (w *world) deleteList(d *draft, t *tenant, list id.Group) {
 	d.then = func() { w.saw(ListDeleted) }
 }
 
-// namingLists gives each rule's list by its name, as a request must.
+// namingLists gives each rule's list or domain by its name, as a request must.
 func (w *world) namingLists(edits []change.Edit) []change.Edit {
 	name := func(spec *model.RuleSpec) {
 		if list, isList := w.lists.names[spec.Rule.Peer]; isList {
 			spec.Rule.Peer, spec.PeerName = 0, policy.ListMark+list
+		} else if pattern := w.lists.domains[spec.Rule.Peer]; pattern != 0 {
+			spec.Rule.Peer, spec.PeerName = 0, domain.Mark+pattern.String()
 		}
 	}
 	for _, e := range edits {
@@ -166,12 +171,14 @@ func (w *world) finalLists(s *store.View, t *tenant) (facts []record.Edit) {
 	return slices.DeleteFunc(facts, func(e record.Edit) bool { return e.Op != record.AddRule })
 }
 
-// markLists tells the checker which of the rules' peers are lists.
+// markLists tells the checker which of the rules' peers are lists, and which are domains.
 func (w *world) markLists() {
 	mark := func(edits []record.Edit) {
 		for i := range edits {
 			if peer := &edits[i].Rule.PeerGroup; w.lists.names[id.Group(*peer)] != "" {
 				*peer |= record.Lists
+			} else if pattern := w.lists.domains[id.Group(*peer)]; pattern != 0 {
+				*peer = pattern.Group()
 			}
 		}
 	}

@@ -111,6 +111,7 @@ func (w *world) send(t *tenant, d draft) {
 		for _, a := range r.Floating {
 			d.record = append(d.record, record.Edit{Op: record.Float, Addr: record.Addr(a), VM: record.VM(d.edits[0].Take.VM.ID)})
 		}
+		w.noteDomains(t.id)
 		w.recordChange(t.id, sent, r.Version, d.record)
 		w.burst(t.id)
 		if d.then != nil {

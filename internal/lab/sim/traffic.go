@@ -110,6 +110,10 @@ func (w *world) emit(p probe) {
 		return // the operator's network would not route it there, though a floating address's route may be stale
 	}
 	w.sent = append(w.sent, p)
+	if p.Asks != 0 {
+		m.resolve(p)
+		return
+	}
 	b := packet.Probe{Header: header(&p.Send), Tag: uint64(p.Tag)}.Append(nil)
 	if p.From == 0 {
 		m.filter.FromUplink(m.filter.AsFromAHost(b))
