@@ -5,6 +5,7 @@ A page describes the code as it was when the page was written. [The manual](../R
 A page is marked as superseded if its design has since been replaced, and it then links to its successor.
 The testers, reviewers and auditors that these pages mention were language models. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 
+[Two patches](unfinished/README.md) are built and not yet merged.
 
 After adding a page, run `journal/index.sh` to update this index.
 
@@ -39,12 +40,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Moving a disk between hosts](decisions/disk-moves.md)
 - [Disks and stores are records](decisions/disk-records.md)
 - [Snapshots of disks](decisions/disk-snapshots.md)
+- [Rules by DNS name: an answer is a fact, and only a rule permits](decisions/dns-rules.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
 - [What one client can take](decisions/exhaustion.md)
 - [Rules and blocks that expire](decisions/expiry.md) (partly superseded)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
 - [Fewer trips for a change](decisions/fewer-trips.md)
 - [A host asks its peers for the controllers](decisions/finding-controllers.md)
+- [A session holds no barrier before its first grant](decisions/first-grant.md)
 - [Floating addresses](decisions/floating-addresses.md) (partly superseded)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [A slow change takes one request](decisions/following.md)
@@ -76,7 +79,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One way to upgrade](decisions/one-way-to-upgrade.md) (partly superseded)
 - [Storing what a write still asks](decisions/operations.md)
 - [Renewals have a path of their own](decisions/own-path.md)
-- [A session holds no barrier before its first grant](decisions/first-grant.md)
 - [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
 - [The packet path of the userspace filter](decisions/packet-path.md)
 - [Groups and VMs in pages](decisions/pages.md)
@@ -102,6 +104,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The CLI and the console: say only what is known](decisions/saying-only-what-is-known.md)
 - [The scheduler under faults and floods](decisions/scheduler-under-faults.md)
 - [One scheduler in place of five throttles](decisions/scheduler.md) (partly superseded)
+- [The log schedules snapshots, and a recovery is a switch of disks](decisions/schedules-and-recovery.md)
 - [A whole tenant, or only what a host needs](decisions/scoped-delivery.md)
 - [Keys, user data and dry runs](decisions/seeds-and-dry-runs.md)
 - [The serial console](decisions/serial-console.md)
@@ -110,7 +113,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A new address is shut by its own machine](decisions/shield.md)
 - [The simulation](decisions/simulation.md)
 - [Finding a host that is slow](decisions/slow-hosts.md)
-- [The log schedules snapshots, and a recovery is a switch of disks](decisions/schedules-and-recovery.md)
 - [The snapshots' keys](decisions/snapshot-keys.md)
 - [Readers get frozen copies of the state](decisions/snapshots.md) (partly superseded)
 - [A small tree of our own beneath the sorted containers](decisions/sorted-containers.md)
