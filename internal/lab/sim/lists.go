@@ -52,6 +52,9 @@ func (w *world) places() []policy.Prefix {
 	for i := range policy.Addr(callers) {
 		all = append(all, (outside + i).Network(32))
 	}
+	if w.lists.domains != nil {
+		all = append(all, nameServer.Network(32))
+	}
 	return all
 }
 
