@@ -35,6 +35,8 @@ type endpoint struct {
 	answeredAt atomic.Int64 // as a time.Duration since the pool began
 	// answers counts those to calls, since the last comparison began.
 	answers atomic.Int64
+	// lagMs is what its last answer said in LagHeader.
+	lagMs atomic.Int64
 	// sounding says that it is being asked for a sign of life.
 	sounding atomic.Bool
 	// lateBefore says that it was late in the last comparison. Once is no reason to leave it out.
@@ -72,6 +74,7 @@ func (c *Client) pick(failures []*endpoint) *endpoint {
 			choices = append(choices, e)
 		}
 	}
+	choices = c.withoutLaggards(choices)
 	return choices[(c.turn.Add(1)-1)%uint64(len(choices))]
 }
 
@@ -225,5 +228,6 @@ func (c *Client) ready(ctx context.Context, e *endpoint) bool {
 		return false
 	}
 	e.answeredAt.Store(int64(time.Since(c.began)))
+	e.noteLag(response.Header)
 	return true
 }

@@ -301,6 +301,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	}
 	to.answeredAt.Store(int64(time.Since(c.began)))
 	to.answers.Add(1)
+	to.noteLag(resp.Header)
 	if resp.StatusCode == http.StatusTooManyRequests {
 		c.overloadedUntil.Store(int64(time.Since(c.began) + c.cfg.AttemptTimeout))
 	}

@@ -132,3 +132,16 @@ func TestARunawayTokenShutsNoOtherOut(t *testing.T) {
 		runaway.Wait()
 	})
 }
+
+func TestAControllerThatLagsSaysSo(t *testing.T) {
+	writes := admission.Alone()
+	server := api.New(apitest.Start(t).Backend, api.Options{Writes: writes})
+	for lag, want := range map[time.Duration]string{timing.Beat: "", timing.Share: "200"} {
+		writes.Hear(&scheduler.Backlog{Lag: lag})
+		w := httptest.NewRecorder()
+		server.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/readyz", http.NoBody))
+		if got := w.Result().Header.Get(client.LagHeader); got != want {
+			t.Errorf("at a lag of %v it says %q, with status %d", lag, got, w.Code)
+		}
+	}
+}

@@ -33,6 +33,9 @@ type backlog struct {
 	// leader is the version of the leader's last beat, if that was behind this replica. It was heard at leaderAt.
 	leader   id.Version
 	leaderAt time.Time
+	// unreached are the leader's beats whose versions this replica has yet to apply, oldest first. The last of all came at beatAt.
+	unreached []heardBeat
+	beatAt    time.Time
 	// leadersSpread is of the whole fleet. So it stands in where a replica has no racks, or faulty ones.
 	leadersSpread id.Version
 	fenced        int // hosts, at the last report
@@ -41,6 +44,11 @@ type backlog struct {
 	next     int32      // the slot to look at
 	swampers []swamper
 	rooms    []scheduler.Swamper // as of the last sweep
+}
+
+type heardBeat struct {
+	version id.Version
+	at      time.Time
 }
 
 // progress is a host's token and head, as of the last look.
@@ -68,6 +76,21 @@ func (r *Replica) noteLeader(now time.Time, beat *heartbeat) {
 	if r.tracker.Age(now, beat.Version+1) > timing.Beat {
 		b.leaderAt = now
 	}
+	if b.beatAt = now; len(b.unreached) < int(timing.Lease/timing.Beat) {
+		b.unreached = append(b.unreached, heardBeat{beat.Version, now})
+	}
+}
+
+// lag is how long ago the leader had a version that this replica lacks. It is zero if no leader is heard.
+func (r *Replica) lag(now time.Time) time.Duration {
+	b := &r.stepper.backlog
+	b.unreached = slices.DeleteFunc(b.unreached, func(beat heardBeat) bool {
+		return beat.version <= r.tracker.Version() || now.Sub(b.beatAt) > timing.SlowCommit
+	})
+	if len(b.unreached) == 0 {
+		return 0
+	}
+	return now.Sub(b.unreached[0].at)
 }
 
 // reportBacklog returns nil if it is too soon after the last report.
@@ -82,7 +105,7 @@ func (r *Replica) reportBacklog(now time.Time) *scheduler.Backlog {
 		r.findSwampers(now)
 		b.rooms = r.swampersRooms(now)
 	}
-	report := &scheduler.Backlog{Spread: max(r.spread(now, r.orders.Load().senders), b.leadersSpread), Leader: id.Forever, Swampers: b.rooms}
+	report := &scheduler.Backlog{Spread: max(r.spread(now, r.orders.Load().senders), b.leadersSpread), Leader: id.Forever, Swampers: b.rooms, Lag: r.lag(now)}
 	fenced := r.tracker.CountFenced()
 	report.WritesOff, b.fenced = max(fenced-b.fenced, b.fenced-fenced) >= manySessions, fenced
 	if now.Sub(b.leaderAt) < timing.SlowCommit {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,5 +192,21 @@ func TestTheSchedulerIsToldOfALargeWriteOffOnce(t *testing.T) {
 		if s.backlog.WritesOff != (len(hosts) == manySessions) {
 			t.Errorf("after %d fences, WritesOff is %v", len(hosts), s.backlog.WritesOff)
 		}
+	}
+}
+
+func TestAReplicaLagsFromTheFirstBeatThatItHasNotReached(t *testing.T) {
+	f := newFloods(t)
+	lagAfter := func(d time.Duration, ahead id.Version) time.Duration {
+		f.noteLeader(f.now, &heartbeat{Version: f.tracker.Version() + ahead})
+		f.now = f.now.Add(d)
+		f.follow()
+		return f.lag(f.now)
+	}
+	lags := []time.Duration{lagAfter(timing.Beat, 0), lagAfter(timing.Beat, 1), lagAfter(timing.Beat, 2)}
+	f.apply(f.createTenant("next"))
+	lags = append(lags, lagAfter(timing.Beat, 5), lagAfter(timing.Turn, 5))
+	if want := []time.Duration{0, timing.Beat, 2 * timing.Beat, 2 * timing.Beat, 0}; !slices.Equal(lags, want) {
+		t.Errorf("the lags were %v, and not %v", lags, want)
 	}
 }

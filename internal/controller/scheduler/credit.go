@@ -36,6 +36,8 @@ type Change struct {
 type Backlog struct {
 	// Line is how long committed commands wait for this replica's applier. Idle is all the time in which that has had none.
 	Line, Idle time.Duration
+	// Lag is how long ago the leader had a version that this replica has yet to apply.
+	Lag time.Duration
 	// Spread is the version up to which the median host owes nothing. Hosts that do not answer are left out.
 	Spread id.Version
 	// Leader is the version that the leader has applied, if that is behind. Otherwise it is id.Forever.

@@ -154,7 +154,7 @@ func (s *Scheduler) Hear(now time.Time, b *Backlog) {
 	if b.WritesOff {
 		s.recovery.lose(now, timing.Turn)
 	}
-	s.window.line, s.window.idle = b.Line, b.Idle
+	s.window.line, s.window.idle, s.window.lag = b.Line, b.Idle, b.Lag
 	s.credit.hear(now, b)
 	s.unpark(now, &s.credit.parked)
 }

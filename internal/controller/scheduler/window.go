@@ -21,6 +21,9 @@ const (
 
 	// A line of wholeLine narrows the window, and one of partLine a tenant's part of it. So one tenant's flood leaves the others the whole window.
 	wholeLine, partLine = timing.Crowded, timing.Batch
+	// A line that the leader does not have is this replica's own. It must apply the others' writes too, so to hold
+	// its own back would only make them later. But past mostLag the others may have that line as well.
+	mostLag = timing.Turn
 	// unseenLine is how much longer than the quickest a path may be by chance. Any more may be a line that one tenant has made at a disk or a link.
 	unseenLine = timing.Retry
 )
@@ -38,6 +41,8 @@ type window struct {
 
 	// line is how long committed commands wait for the applier, and idle is all the time in which that has had none.
 	line, idle time.Duration
+	// lag is how far this replica is behind the leader.
+	lag time.Duration
 	// path is the mean of the rest of writes' times, and jitter their mean deviation.
 	path, jitter time.Duration
 	// quickest is the least of those times since a write was last alone in the log.
@@ -97,6 +102,9 @@ func (w *window) adapt(now time.Time, t trip) {
 	line, crowding, least := t.line-t.idle, w.crowding(t), min(w.processors*leastWindow, restWindow/4)
 	// A controller that has a small part of the log is not why there is a line.
 	floor, used := min(max(t.elsewhere/8, slowWindow), restWindow/4), t.load
+	if w.lag > 0 && w.lag < mostLag {
+		line = min(line, max(line-w.lag-timing.Beat, 0))
+	}
 	if crowding > timing.Crowded {
 		w.crowdedAt = now
 	}

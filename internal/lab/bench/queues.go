@@ -27,6 +27,7 @@ var queueColumns = [...]struct {
 	{"tenant's", "log_tenant_window_writes", "", 1, false},
 	{"in flight", "log_in_flight_writes", "", 1, false},
 	{"line", "log_line_seconds", "", 1000, false},
+	{"lag", "log_lag_seconds", "", 1000, false},
 	{"path", "log_path_seconds", "", 1000, false},
 	{"run queue", "run_queue_seconds", "", 1000, false},
 	{"idle %", "applier_idle_seconds_total", "", 100, false},

@@ -23,6 +23,7 @@ func (q *Queue) Collect(out chan<- prometheus.Metric) {
 	give(gauge, "log_in_flight_writes", "How many small writes it has there, or their worth in larger ones.", stats.InFlight, nil)
 	give(gauge, "log_line_seconds", "How long committed commands wait for the applier.", stats.Line.Seconds(), nil)
 	give(gauge, "log_path_seconds", "How long the rest of a write's way through the log takes.", stats.Path.Seconds(), nil)
+	give(gauge, "log_lag_seconds", "How long ago the leader had a version that this controller has yet to apply.", q.Lag().Seconds(), nil)
 	give(gauge, "run_queue_seconds", "How long input waits for a processor.", q.RunQueue().Seconds(), nil)
 	if backlog := q.backlog.Load(); backlog != nil {
 		give(counter, "applier_idle_seconds_total", "Time in which the applier had nothing to apply.", backlog.Idle.Seconds(), nil)

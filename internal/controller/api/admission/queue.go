@@ -178,6 +178,14 @@ func (q *Queue) Hear(b *scheduler.Backlog) {
 	}
 }
 
+// Lag is how far this replica is behind the leader.
+func (q *Queue) Lag() time.Duration {
+	if b := q.backlog.Load(); b != nil {
+		return b.Lag
+	}
+	return 0
+}
+
 // SetLeader says who leads, or that nobody does.
 func (q *Queue) SetLeader(leader scheduler.Peer) {
 	q.do(func(time.Time) { q.scheduler.SetLeader(leader) })

@@ -53,6 +53,8 @@ type plant struct {
 	acknowledged []time.Time
 	spread       int
 	swampers     []scheduler.Swamper
+	// lags says that the log's line is this controller's alone.
+	lags bool
 	// leaderLags has the hosts' line stand for the leader's applier.
 	leaderLags     bool
 	longestLogLine time.Duration
@@ -108,6 +110,9 @@ func (p *plant) report(ctx context.Context) {
 		b := &scheduler.Backlog{Spread: id.Version(p.spread), Leader: id.Forever, Swampers: p.swampers}
 		if b.Line, b.Idle = p.waited, p.idle+max(time.Since(p.logFree), 0); time.Now().After(p.logFree.Add(time.Duration(p.commit.Load()))) {
 			b.Line = 0
+		}
+		if p.lags {
+			b.Lag = max(b.Line-timing.Beat/2, 0)
 		}
 		if p.leaderLags {
 			b.Leader, b.Spread = b.Spread, id.Version(len(p.acknowledged))

@@ -79,3 +79,20 @@ func TestAWideTenantsJobGetsWhatTheLogHasToSpare(t *testing.T) {
 		})
 	}
 }
+
+func TestAControllerThatLagsTheLeaderAddsNoQueueToItsLag(t *testing.T) {
+	t.Parallel()
+	simulate(t, 20*peak, func(t *testing.T, p *plant) {
+		const lag, length = 200 * time.Millisecond, 3 * time.Second
+		p.mu.Lock()
+		p.lags, p.perHostEdit = true, 0
+		p.mu.Unlock()
+		all := p.offer(2*peak, length, p.kestrel)
+		for range length / timing.Batch { // the others' writes keep its applier so far behind
+			p.line(&p.logFree, max(lag-p.line(&p.logFree, 0), 0))
+			time.Sleep(timing.Batch)
+		}
+		p.all.Wait()
+		want(t, "all", all, len(all.refused) == 0 && p99(all.served) < lag+timing.Retry)
+	})
+}

@@ -3,6 +3,7 @@ package frame
 import (
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -10,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // A request is charged for the memory that it holds, before it takes it. journal/decisions/exhaustion.md has the measurements.
@@ -146,10 +148,18 @@ func (a *answer) Begin() bool {
 	if !a.Begun && a.Release() {
 		a.Begun = true
 		if !a.following {
+			a.tellLag()
 			a.ResponseWriter.WriteHeader(a.status)
 		}
 	}
 	return !a.replaced
+}
+
+// tellLag lets a client that knows other controllers use those meanwhile.
+func (a *answer) tellLag() {
+	if lag := a.caller.Server.Writes.Lag(); lag >= timing.StepIn {
+		a.Header().Set(client.LagHeader, strconv.FormatInt(lag.Milliseconds(), 10))
+	}
 }
 
 func (a *answer) Allow(d time.Duration) {
