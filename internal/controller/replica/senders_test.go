@@ -2,9 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -44,5 +48,28 @@ func TestARacksSenderIsInItsZoneUnlessThatOverloadsIt(t *testing.T) {
 		if fmt.Sprint(got) != test.want {
 			t.Errorf("%s: the zones' senders are %v, want %s", name, got, test.want)
 		}
+	}
+}
+
+func TestARacksNewSenderGoesOnFromTheHeadThatTheLeaderKnows(t *testing.T) {
+	s := racked(t, 1, 8)
+	l, v := s.lanes[0], s.apply(&apply.Command{Rollout: new(rollout.Command)}).Version
+	s.orders.Store(&orders{senders: senders{Live: []Peer{2}}})
+	l.Turn(s.now, new(Outbox))
+	heard := message{Epoch: s.state.Ledger().Epoch()}
+	for _, host := range s.up {
+		heard.Tallies.Add(host, v, v)
+	}
+	if err := s.Hear(s.now, 2, wire.Marshal(&heard)); err != nil {
+		t.Fatal(err)
+	}
+	s.now = s.now.Add(timing.Beat)
+	var told message
+	if err := wire.Unmarshal(s.step().ToOthers, &told); err != nil || told.Beat == nil || !slices.Equal(told.Beat.Live, []Peer{1}) {
+		t.Fatalf("the leader has not taken the racks: %v", err)
+	}
+	l.Turn(s.now, new(Outbox))
+	if head := l.rounds.links[l.slots.Get(s.up[3])].head; head != v || !slices.ContainsFunc(told.Tallies, func(t rollout.Tally) bool { return t.Head == v && len(t.Hosts) >= 4*len(s.up) }) {
+		t.Errorf("the hosts are at %d. Its lane has %d, and the others are told %v", v, head, told.Tallies)
 	}
 }

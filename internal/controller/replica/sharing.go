@@ -62,6 +62,23 @@ func (r *Replica) shareAll(now time.Time) {
 	s.sharedAt, s.unshared = now, s.unshared[:0]
 }
 
+// shareMoved tells every replica, this one too, the heads of the hosts that are about to get another sender. That one has heard them
+// only at the last share, and its first round would repeat all that has changed since, just when a replica is short of time.
+func (r *Replica) shareMoved(now time.Time, next senders, to *report) {
+	was := r.orders.Load().senders
+	if next.Live == nil || was.equal(next) {
+		return
+	}
+	var moved []int32
+	for slot := range int32(len(r.hosts)) {
+		h := r.hosts[slot]
+		if h != nil && was.of(h.rackHash, h.Zone) != next.of(h.rackHash, h.Zone) && r.tracker.HeardSince(slot, now.Add(-timing.Share)) && r.tracker.Tally(&to.Tallies, slot) {
+			moved = append(moved, slot)
+		}
+	}
+	r.tellLanes(moved)
+}
+
 // appendMissed repeats what the leader has missed of the hosts that it calls stuck. To step in would not tell it, since only news is passed on.
 // The leader takes each for a sign of life, so a host that has fallen silent is left out.
 func (r *Replica) appendMissed(to *report, now time.Time, stuck []id.Host) {

@@ -192,7 +192,7 @@ func (r *Replica) step(now time.Time, leader Peer, messages []*message) (out Eff
 	toOthers.report, s.forOthers = s.forOthers, report{}
 	out.Again = now.Add(timing.Beat)
 	if s.leading != nil {
-		out.Lead, toOthers.Beat = r.lead(now)
+		out.Lead, toOthers.Beat = r.lead(now, &toOthers.report)
 		if toOthers.Beat != nil {
 			s.appendHearsay(&toOthers.report, now)
 		}
@@ -281,7 +281,7 @@ func (r *Replica) sendTo(host id.Host, enqueue func(s *rounds, slot int32)) {
 	}
 }
 
-func (r *Replica) lead(now time.Time) (command *apply.Command, b *heartbeat) {
+func (r *Replica) lead(now time.Time, toOthers *report) (command *apply.Command, b *heartbeat) {
 	leading := r.stepper.leading
 	var cmd rollout.Command
 	if now.Sub(leading.beatAt) >= timing.Beat {
@@ -298,6 +298,7 @@ func (r *Replica) lead(now time.Time) (command *apply.Command, b *heartbeat) {
 			b.senders = r.pickSenders(leading.followers.live(now, r.cfg.Self, r.probe(now), r.tracker, b.Leaving))
 		}
 		leading.beatAt = now
+		r.shareMoved(now, b.senders, toOthers)
 		r.followBeat(now, b)
 	}
 	if r.tracker.Ledger().Serves() {
