@@ -43,6 +43,7 @@ type bundle struct {
 	relay      recipient
 	first, end int
 	wait       time.Duration
+	repeatable bool
 	shared     []byte // edits that the parcels leave out
 }
 
@@ -72,9 +73,10 @@ func (o *Outbox) add(to recipient) *wire.Update {
 func (o *Outbox) retract() { o.parcels = o.parcels[:len(o.parcels)-1] }
 
 // through has the updates from first on go through a relay.
-func (o *Outbox) through(relay recipient, first int, wait time.Duration, shared []byte) {
+func (o *Outbox) through(relay recipient, first int, wait time.Duration, shared []byte) *bundle {
 	b := extend(&o.bundles)
 	*b = bundle{relay: relay, first: first, end: len(o.parcels), wait: wait, shared: append(b.shared[:0], shared...)}
+	return b
 }
 
 // Seal returns the datagrams, once after each Turn. Two outboxes of one lane must not be sealed at the same time, or a nonce could repeat.
@@ -100,7 +102,7 @@ const sealingRoom = 128
 
 func (o *Outbox) sealBundle(b *bundle) {
 	m := &o.message
-	*m = wire.Bundle{Wait: b.wait, Shared: m.Shared[:0], Parcels: m.Parcels[:0]}
+	*m = wire.Bundle{Wait: b.wait, Repeatable: b.repeatable, Shared: m.Shared[:0], Parcels: m.Parcels[:0]}
 	var key wire.Key
 	if len(b.shared) > 0 {
 		o.shared, key = wire.SealShared(o.shared[:0], o.secret, b.shared)

@@ -237,7 +237,8 @@ func (l *Lane) sendThrough(now time.Duration, relay recipient, slots []int32, ou
 			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory)+len(shared)/len(slots))
 		}
 	}
-	out.through(relay, first, s.relayWait()+allowed/2, shared)
+	heavy := slices.ContainsFunc(slots, func(slot int32) bool { return s.links[slot].heavy })
+	out.through(relay, first, s.relayWait()+allowed/2, shared).repeatable = !heavy
 }
 
 // Call tells a host that this replica has calls for it. The datagram may be lost.

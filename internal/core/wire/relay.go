@@ -14,6 +14,8 @@ import (
 type Bundle struct {
 	// Wait is how long the relay waits for the last acknowledgement before it answers for the rest.
 	Wait time.Duration
+	// Repeatable says that the updates are small enough to send again to a host that may only be slow.
+	Repeatable bool
 	// Shared is written by AppendPiece, and Parcels by AppendParcel.
 	Shared, Parcels []byte
 }
@@ -21,13 +23,13 @@ type Bundle struct {
 func (*Bundle) kind() Kind { return KindBundle }
 
 func (m *Bundle) appendTo(b []byte) []byte {
-	return append(appendBytes(binary.AppendUvarint(b, uint64(m.Wait)), m.Shared), m.Parcels...)
+	return append(appendBytes(binary.AppendUvarint(append(b, flag(m.Repeatable, 1)), uint64(m.Wait)), m.Shared), m.Parcels...)
 }
 
 // Parse reads an opened datagram, which Shared and Parcels go on pointing into.
 func (m *Bundle) Parse(body []byte) error {
 	r := reader{rest: body}
-	m.Wait = time.Duration(r.varint())
+	m.Repeatable, m.Wait = r.fixed(1) != 0, time.Duration(r.varint())
 	m.Shared = r.bytes()
 	m.Parcels = r.rest
 	return r.err()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
@@ -241,6 +242,32 @@ func TestARoundThatIsLostIsRepeatedWithNoPull(t *testing.T) {
 func TestARoundThatIsLostTwiceIsRepeatedWithNoPull(t *testing.T) {
 	scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate, w.voters, w.nonVoters = 200, 1, 0 }, func(w *world) {
 		w.expectNoPull(func() { w.after(2*timing.MinChase, w.net.cut(w.controllerNodes(nil), w.machineNodes())) })
+	})
+}
+
+func TestARelayRepeatsWhatIsLostWithinItsRack(t *testing.T) {
+	scriptOn(t, func(w *world) { oneRack(w); w.pool.Bits = 27 }, func(w *world) {
+		w.fillRack()
+		var victim *host
+		var lostAt, cameAt record.Time
+		for _, h := range w.hosts {
+			h.losesDatagram = func(b []byte) bool {
+				_, _, carried := wire.ParseVia(b)
+				switch {
+				case wire.KindOf(b) != wire.KindVia || wire.KindOf(carried) != wire.KindUpdate:
+				case victim == nil:
+					victim, lostAt = h, w.now
+					return true
+				case victim == h && cameAt == 0:
+					cameAt = w.now
+				}
+				return false
+			}
+		}
+		w.expectConfirmed(timing.Retry)
+		if cameAt == 0 || cameAt.Sub(lostAt) > timing.MinChase/2 {
+			w.fail(Progress, "an update that was lost at %v came again through the relay at %v", lostAt, cameAt)
+		}
 	})
 }
 

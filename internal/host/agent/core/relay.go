@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -14,6 +15,10 @@ type relay struct {
 	count uint16          // of bundles
 	last  policy.Endpoint // which sent the latest
 	open  []gathering
+	// latest is the last bundle that was kept, whose count is latestCount, and waiting has its hosts that have yet to answer.
+	latest      wire.Bundle
+	latestCount uint16
+	waiting     []id.Host
 }
 
 // gathering is the acknowledgements of one bundle so far.
@@ -34,6 +39,7 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 	c.relay.count++
 	c.relay.last = replica
 	g := gathering{via: wire.Via{Replica: replica, Bundle: c.relay.count}, began: now, due: now.Add(min(bundle.Wait, timing.MaxRetry))}
+	c.relay.keep(&bundle)
 	var own, piece []byte
 	bundle.EachParcel(func(to policy.Endpoint, update []byte) {
 		if wire.KindOf(update) == wire.KindUpdate {
@@ -56,6 +62,31 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 	} else if ack := c.receive(now, replica, own, piece, c.out[:0]); ack != nil {
 		c.gather(now, g.via, ack)
 	}
+}
+
+// keep copies a bundle that may be repeated, in place of the last.
+func (r *relay) keep(b *wire.Bundle) {
+	if !b.Repeatable {
+		return
+	}
+	r.latestCount, r.waiting = r.count, r.waiting[:0]
+	b.EachParcel(func(_ policy.Endpoint, update []byte) { r.waiting = append(r.waiting, wire.HostOf(update)) })
+	r.latest.Shared, r.latest.Parcels = append(r.latest.Shared[:0], b.Shared...), append(r.latest.Parcels[:0], b.Parcels...)
+}
+
+// repeat sends their updates again to the few hosts that have not answered the latest bundle. In a round of thousands some datagram
+// is nearly always lost, and the replica would find that out only a round later.
+func (c *Core) repeat(g *gathering) {
+	r := &c.relay
+	if g.via.Bundle != r.latestCount || g.missing <= 0 || g.missing > g.few {
+		return
+	}
+	r.latest.EachParcel(func(to policy.Endpoint, update []byte) {
+		if to != c.Addr && slices.Contains(r.waiting, wire.HostOf(update)) {
+			c.send(to, append(g.via.Append(c.out[:0], r.latest.Shared), update...))
+		}
+	})
+	r.waiting = r.waiting[:0]
 }
 
 // typicalAck is about the size of a sealed one.
@@ -81,6 +112,9 @@ func (c *Core) gather(now time.Time, via wire.Via, ack []byte) {
 	}
 	g.answer = wire.AppendGathered(g.answer, ack)
 	g.missing--
+	if j := slices.Index(r.waiting, wire.HostOf(ack)); j >= 0 && via.Bundle == r.latestCount {
+		r.waiting = slices.Delete(r.waiting, j, j+1)
+	}
 	if g.missing == 0 {
 		g.due = now
 		c.answerGathered(now)
@@ -94,6 +128,7 @@ func (c *Core) answerGathered(now time.Time) {
 	c.relay.open = slices.DeleteFunc(c.relay.open, func(g gathering) bool {
 		if !g.due.After(now) && g.answer != nil {
 			c.Env.Send(g.via.Replica, g.answer)
+			c.repeat(&g)
 		}
 		return !g.due.After(now)
 	})
