@@ -82,29 +82,31 @@ func (l *entries) seek(from int, key uint64, list id.Group) int {
 	return from
 }
 
-func (l *entries) livesAt(i int, key uint64, list id.Group) bool {
-	return i < len(l.lives) && l.lives[i].key == key && l.lives[i].list == list && l.lives[i].To == id.Forever
+func (e *entryLife) livesAs(key uint64, list id.Group) bool {
+	return e.key == key && e.list == list && e.To == id.Forever
 }
 
 func (t *Table) addEntries(v id.Version, list id.Group, networks Networks) {
 	if t.entries == nil {
 		t.entries = &entries{firstEnd: id.Forever}
 	}
-	type insertion struct {
-		at  int
-		key uint64
-	}
-	l, at, added := t.entries, 0, make([]insertion, 0, networks.Len())
-	for p := range networks.All {
-		if at = l.seek(at, p.key(), list); !l.livesAt(at, p.key(), list) {
-			added, l.lengths = append(added, insertion{at, p.key()}), l.lengths|1<<p.Bits
+	// They are merged in from the end. A network that lives already leaves a gap, which is closed last.
+	l, old := t.entries, len(t.entries.lives)
+	lives := slices.Grow(l.lives, networks.Len())[:old+networks.Len()]
+	merged := len(lives)
+	for i := networks.Len() - 1; i >= 0; i-- {
+		p := networks.At(i)
+		for ; old > 0 && !lives[old-1].before(p.key(), list); old-- {
+			merged--
+			lives[merged] = lives[old-1]
+		}
+		if merged == len(lives) || !lives[merged].livesAs(p.key(), list) {
+			merged--
+			lives[merged], l.lengths = entryLife{p.key(), list, Span{v, id.Forever}}, l.lengths|1<<p.Bits
 		}
 	}
-	end := len(l.lives)
-	l.lives = slices.Grow(l.lives, len(added))[:end+len(added)]
-	for i, a := range slices.Backward(added) {
-		copy(l.lives[a.at+i+1:], l.lives[a.at:end])
-		l.lives[a.at+i], end = entryLife{a.key, list, Span{v, id.Forever}}, a.at
+	if l.lives = lives; old < merged {
+		l.lives = append(lives[:old], lives[merged:]...)
 	}
 }
 
@@ -114,7 +116,7 @@ func (t *Table) removeEntries(v id.Version, list id.Group, networks Networks) {
 		return
 	}
 	for p := range networks.All {
-		if at = l.seek(at, p.key(), list); l.livesAt(at, p.key(), list) {
+		if at = l.seek(at, p.key(), list); at < len(l.lives) && l.lives[at].livesAs(p.key(), list) {
 			l.lives[at].To, l.firstEnd = v, min(l.firstEnd, v)
 		}
 	}

@@ -180,3 +180,28 @@ func BenchmarkSwapOf10000Entries(b *testing.B) {
 		table.Advance(v)
 	}
 }
+
+// BenchmarkColdListSwap is the swap of 10,000 entries on one host after another, as a worker of the bench has them.
+func BenchmarkColdListSwap(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var editions [2]Networks
+	for i := range editions {
+		prefixes := make([]Prefix, 10_000)
+		for j := range prefixes {
+			prefixes[j] = Prefix{Addr: Addr(random.Uint32()), Bits: 32}
+		}
+		editions[i] = NetworksOf(prefixes...)
+	}
+	swaps := [2][]Op{ListOps(1, editions[0], editions[1]), ListOps(1, editions[1], editions[0])}
+	tables := make([]*Table, 200)
+	for i := range tables {
+		tables[i] = NewTable()
+	}
+	for n := 0; b.Loop(); n++ {
+		t, v := tables[n%len(tables)], id.Version(1+n/len(tables))
+		for i := range swaps[v%2] {
+			t.Apply(v, &swaps[v%2][i])
+		}
+		t.Advance(v)
+	}
+}
