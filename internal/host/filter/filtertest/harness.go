@@ -142,6 +142,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ALiftWaitsForTheFloor", aLiftWaitsForTheFloor},
 		{"ABlockFollowsALiveMove", aBlockFollowsALiveMove},
 		{"ASwapOfAListCutsOnlyWhatLeaves", aSwapOfAListCutsOnlyWhatLeaves},
+		{"ALongSwapOfAListKeepsAllElse", aLongSwapKeepsAllElse},
 		{"EntriesOfEverySizeHold", entriesOfEverySizeHold},
 		{"AListHoldsOnlyTheOutside", aListHoldsOnlyTheOutside},
 		{"AListAdmitsNoMasqueradedCaller", aListAdmitsNoMasqueradedCaller},

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
 // The address lists. One sorts before the groups, and the other after them.
@@ -50,6 +51,33 @@ func aSwapOfAListCutsOnlyWhatLeaves(w *world) {
 	w.open(comes, a, dns)
 	w.enforce(red, w.put(office)...)
 	kept[0].dropped()
+}
+
+// Each swap is large enough to be prepared.
+func aLongSwapKeepsAllElse(w *world) {
+	a, b := w.boot(red, w.h1, servers), w.boot(red, w.h1, spare)
+	w.enforce(red, add(servers, from(office, dns)), add(spare, to(servers, https)), add(servers, from(spare, https)))
+	stays := outsider(w.h1, stranger)
+	kept, cut := []conversation{w.open(b, a, https)}, []conversation(nil)
+	for turn := range policy.Addr(3) {
+		passing := outsider(w.h1, stranger+2+turn)
+		entries := []policy.Prefix{stays.Addr.Network(32), passing.Addr.Network(32)}
+		for i := range policy.Addr(filter.LargeEdit / 4) {
+			entries = append(entries, ((20+turn)<<24 + i<<8).Network(24))
+		}
+		w.refused(passing, a, dns)
+		w.enforce(red, w.put(office, entries...)...)
+		if turn == 0 {
+			kept = append(kept, w.open(stays, a, dns))
+		}
+		for i := range kept {
+			kept[i].passes()
+		}
+		for i := range cut {
+			cut[i].dropped()
+		}
+		cut = append(cut, w.open(passing, a, dns))
+	}
 }
 
 func entriesOfEverySizeHold(w *world) {

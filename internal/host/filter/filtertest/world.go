@@ -132,6 +132,9 @@ func (w *world) raiseFloor(floor id.Version, hosts ...*host) {
 		u := &policy.Update{Epoch: epoch, From: h.head, To: w.head(), Time: h.time}
 		for _, tenant := range tenants {
 			u.Edits = append(u.Edits, policy.Edit{Tenant: tenant, Floor: h.floor, Ops: w.opsAfter(tenant, h.head)})
+			if slow, ok := h.Host.(filter.Preparer); ok {
+				slow.PrepareEdit(u.Edits[len(u.Edits)-1])
+			}
 		}
 		w.must(h.Apply(u))
 		h.head = u.To
