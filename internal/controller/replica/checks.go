@@ -37,10 +37,13 @@ type checks struct {
 
 // heldRun is all that a run of commands has to show.
 type heldRun struct {
-	version  id.Version
-	editions []*edition
-	results  []Applied
-	samples  []*store.View
+	at time.Time
+	// fresh are the states at which editions begin afresh. did is what has led from the last of them, or else from the run before, to state.
+	fresh   []*store.View
+	did     deeds
+	state   *store.View
+	results []Applied
+	samples []*store.View
 }
 
 // spareRuns is enough for a replica that keeps up.
@@ -75,7 +78,7 @@ func (c *checks) next(shown *heldRun, upTo id.Version) (run *heldRun) {
 	if shown != nil && len(c.spare) < spareRuns {
 		c.spare = append(c.spare, shown)
 	}
-	if len(c.held) > 0 && c.held[0].version <= upTo {
+	if len(c.held) > 0 && c.held[0].state.Ledger().Version() <= upTo {
 		run, c.held[0], c.held = c.held[0], nil, c.held[1:]
 	}
 	return run
@@ -97,9 +100,10 @@ func (r *Replica) EndRunAt(v id.Version) { r.checks.endAt = v }
 // One goroutine calls it at a time. It may run beside Run, but not beside Restore.
 func (r *Replica) Release(upTo id.Version, tell func([]Applied)) {
 	for run := r.checks.next(nil, upTo); run != nil; run = r.checks.next(run, upTo) {
-		for _, e := range run.editions {
-			r.publish(e)
+		for _, s := range run.fresh {
+			r.publish(r.publisher.begin(run.at, s))
 		}
+		r.publish(r.publisher.continueWith(run.at, run.state, &run.did))
 		tell(run.results)
 		for _, s := range run.samples {
 			r.cfg.Sample(s)

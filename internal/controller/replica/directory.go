@@ -29,6 +29,24 @@ func entriesOfHosts(l *rollout.Ledger) (all entries) {
 	return all
 }
 
+type datedEntry struct {
+	wire.Entry
+	version id.Version
+}
+
+// appendNews adds what hosts must be told of the ledger's last command.
+//
+// It must follow each command, and not each run of them. Replicas apply the log in different runs, so a host
+// may have heard from another replica of a session or a route that comes and goes within one of this replica's.
+func (all *entries) appendNews(to []datedEntry, l *rollout.Ledger) []datedEntry {
+	for _, h := range l.Events().Hosts {
+		if news, changed := all.update(h, l.Host(h)); changed {
+			to = append(to, datedEntry{news, l.Version()})
+		}
+	}
+	return to
+}
+
 // update takes a host, which is nil if it was removed. It returns what other hosts must be told, if anything.
 func (all *entries) update(host id.Host, h *rollout.Host) (news wire.Entry, changed bool) {
 	blank := entry{Entry: wire.Entry{Route: policy.Route{Host: host}, Routed: true}}

@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// edition is what the applier publishes after a run of commands. Nothing in it changes, but that the next is linked to it.
+// edition is what Release publishes of a run of commands. Nothing in it changes, but that the next is linked to it.
 // Step and each lane walk that list at their own pace, and the collector frees what all have passed.
 type edition struct {
 	standing

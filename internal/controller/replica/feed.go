@@ -37,7 +37,7 @@ type tenantFeed struct {
 	index  int32
 	newest atomic.Pointer[tenantLog]
 
-	// Only the applier uses these. draft is nil, or the log of the edition that is being written.
+	// Only the publisher uses these. draft is nil, or the log of the edition that is being written.
 	draft  *tenantLog
 	unsent unsent
 
@@ -48,7 +48,7 @@ type tenantFeed struct {
 	copied atomic.Pointer[snapshot]
 }
 
-// feed turns the ledger's events into bytes for hosts. Only the applier uses it.
+// feed turns the ledger's events into bytes for hosts. Only the publisher uses it.
 type feed struct {
 	// tenants keeps one that has no facts left until its changes are forgotten, in case it comes back.
 	tenants flat.Map[id.Tenant, *tenantFeed]
@@ -57,7 +57,6 @@ type feed struct {
 	// Editions share wide, so it is replaced and never changed.
 	wide         []int32
 	directory    directoryLog
-	entries      entries
 	unsentRoutes unsent
 
 	trimmedAt  time.Time
@@ -70,7 +69,7 @@ type feed struct {
 
 func newFeed(now time.Time, l *rollout.Ledger) *feed {
 	v := l.Version()
-	f := &feed{directory: newDirectoryLog(v), entries: entriesOfHosts(l), trimmedAt: now, trimTo: v, nextTrimTo: v}
+	f := &feed{directory: newDirectoryLog(v), trimmedAt: now, trimTo: v, nextTrimTo: v}
 	for _, t := range l.Tenants() {
 		log := f.draft(f.of(t))
 		log.touched, log.floor = v, l.Floor(t)
@@ -133,22 +132,15 @@ func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.
 	return backlogs
 }
 
-// recordHosts adds the ledger's last command to the directory, and reports whether every host should now catch up.
-//
-// It must follow each command, and not each run of them. Replicas apply the log in different runs, so a host
-// may have heard from another replica of a session or a route that comes and goes within one of this replica's.
-func (f *feed) recordHosts(l *rollout.Ledger) (backlog bool) {
-	for _, h := range l.Events().Hosts {
-		news, changed := f.entries.update(h, l.Host(h))
-		if !changed {
-			continue
-		}
-		entry := wire.AppendEntry(nil, news)
-		f.directory.add(l.Version(), entry)
+// recordHosts adds to the directory, and reports whether every host should now catch up.
+func (f *feed) recordHosts(entries []datedEntry) (backlog bool) {
+	for _, news := range entries {
+		entry := wire.AppendEntry(nil, news.Entry)
+		f.directory.add(news.version, entry)
 		if !news.Routed {
 			continue
 		}
-		f.directory.routes.add(l.Version(), entry)
+		f.directory.routes.add(news.version, entry)
 		if f.unsentRoutes.add(len(entry)) {
 			backlog = true
 		}
@@ -173,7 +165,7 @@ func (f *feed) sentToAll(tenant id.Tenant) {
 	}
 }
 
-// trimAtOnce is how many tenants one call trims, since commands wait meanwhile.
+// trimAtOnce is how many tenants one call trims, since results wait meanwhile.
 const trimAtOnce = 64
 
 // trim forgets, a few tenants at a time, the changes that were there when it last began.

@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// The applier links an edition before it makes that the newest. A step that runs in between excuses a new session from its barriers.
+// Release links an edition before it makes that the newest. A step that runs in between excuses a new session from its barriers.
 func TestAGrantNamesAVersionNoOlderThanAStepHasSeen(t *testing.T) {
 	s := upgraded(t)
 	s.run(timing.Renew)

@@ -87,7 +87,7 @@ func (l *Lane) Turn(now time.Time, out *Outbox) time.Duration {
 		l.trip.Store(int64(l.rounds.trip))
 	}
 	l.impatient.Store(len(l.answers.confirmed)+len(l.reports.byHost) > 0)
-	if l.edition.next.Load() != nil { // the applier may have judged by the old values whether to wake the lane
+	if l.edition.next.Load() != nil { // Release may have judged by the old values whether to wake the lane
 		return 0
 	}
 	return wait

@@ -26,7 +26,7 @@ const (
 	racksPerDeal = 16
 )
 
-// publisher turns commands into editions. Only the applier uses it.
+// publisher turns commands into editions. Only Release and Restore use it, so it takes none of the applier's time.
 type publisher struct {
 	cfg  *Config
 	feed *feed
@@ -67,8 +67,7 @@ type deeds struct {
 	// These hosts' VMs have changed, or their reports have been logged.
 	reassigned, reporting []id.Host
 	amended               []amended
-	// directoryBacklog says that the directory has grown so much that every host should catch up.
-	directoryBacklog bool
+	entries               []datedEntry
 }
 
 // deedsFor has room for what most commands do.
@@ -107,7 +106,7 @@ func (p *publisher) continueWith(now time.Time, frozen *store.View, did *deeds) 
 	for _, tenant := range p.feed.record(ledger, events) {
 		e.behind = append(e.behind, ledger.Members(tenant))
 	}
-	if events.Fleet || did.directoryBacklog {
+	if p.feed.recordHosts(did.entries) || events.Fleet {
 		e.behind = append(e.behind, ledger.Members(id.Fleet))
 	}
 	p.listBarriers()

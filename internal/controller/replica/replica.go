@@ -60,7 +60,7 @@ const editionsPerTurn = 256
 
 // Replica is one controller's state, and its work for hosts. That work has four kinds of owner, and none waits for another:
 //
-//   - The applier runs commands, and makes an edition of each run of them. Release publishes that once its results count.
+//   - The applier runs commands. Release makes an edition of each run of them, and publishes it, once its results count.
 //   - Each Lane sends updates to the hosts of some racks, and hears them.
 //   - Renew takes requests for leases to the leader, and its grants back.
 //   - Step tracks all hosts, talks to the other replicas and, on the leader, plans what to log.
@@ -86,12 +86,13 @@ type Replica struct {
 	checks     checks
 	grantDelay recentWorst
 
-	renewer renewer
+	renewer   renewer
+	publisher publisher
 
 	// These are the applier's. It holds applying only against View.
-	applying  sync.Mutex
-	state     *state.Live
-	publisher publisher
+	applying sync.Mutex
+	state    *state.Live
+	entries  entries
 	// Apply uses these again, since new memory is never in the cache.
 	commands [applyRun]*apply.Command
 	results  []Applied
@@ -215,12 +216,9 @@ func (r *Replica) run(now time.Time, commands []*apply.Command, encoded [][]byte
 		run.results = append(run.results, Applied{c.Request, result, r.state.CostOf(c), len(encoded[i])})
 		r.tellAdvanced(c, &result)
 		did.add(c, &run.results[i].Result, ledger.Events())
-		if r.publisher.feed.recordHosts(ledger) {
-			did.directoryBacklog = true
-		}
+		did.entries = r.entries.appendNews(did.entries, ledger)
 		if ledger.Epoch() != epoch || ledger.Serves() != served || ledger.ReloadAt() != reloadAt {
-			run.editions = append(run.editions, r.publisher.begin(now, r.state.Freeze()))
-			did = deeds{}
+			run.fresh, did, r.entries = append(run.fresh, r.state.Freeze()), deeds{}, entriesOfHosts(ledger)
 		}
 		r.noteResults()
 		r.sample(r.state.Clock().Reached, run)
@@ -229,7 +227,7 @@ func (r *Replica) run(now time.Time, commands []*apply.Command, encoded [][]byte
 			break
 		}
 	}
-	run.version, run.editions = r.state.Ledger().Version(), append(run.editions, r.publisher.continueWith(now, r.state.Freeze(), &did))
+	run.at, run.state, run.did = now, r.state.Freeze(), did
 	r.checks.hold(run)
 	return len(commands)
 }
@@ -276,7 +274,7 @@ func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	}
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.state, r.checks.own = s, nil
+	r.state, r.entries, r.checks.own = s, entriesOfHosts(s.Ledger()), nil
 	for run := r.checks.next(nil, id.Forever); run != nil; { // The snapshot replaces what was held.
 		run = r.checks.next(run, id.Forever)
 	}

@@ -6,7 +6,7 @@ tests:
 edits:
   - file: internal/controller/replica/replica.go
     old: |
-      if r.publisher.feed.recordHosts(ledger) {
+      did.entries = r.entries.appendNews(did.entries, ledger)
     new: |
       if c == commands[len(commands)-1] { ledger.Events().Hosts = slices.Clone(did.events.Hosts) }
-      if c == commands[len(commands)-1] && r.publisher.feed.recordHosts(ledger) {
+      if c == commands[len(commands)-1] { did.entries = r.entries.appendNews(did.entries, ledger) }
