@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
@@ -45,6 +48,7 @@ type applier struct {
 }
 
 func (n *Node) runMachine() {
+	takeThread()
 	a := &applier{Node: n}
 	a.startCount()
 	for tasks := range n.tasks.batches(n.ctx) {
@@ -60,6 +64,14 @@ func (n *Node) runMachine() {
 			}
 		}
 	}
+}
+
+// takeThread gives the goroutine a thread of its own, which ends with it, and which the kernel prefers to the process's others.
+// Every change waits for the applier, and on a crowded machine that lost a quarter of its time to other threads.
+func takeThread() {
+	const niceness = -10
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), niceness) // This takes root, or the unit's LimitNICE.
 }
 
 // plan returns how many commands of a backlog to apply at once, and the last check that is logged in it.
