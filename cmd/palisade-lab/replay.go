@@ -52,5 +52,6 @@ func replayCommand() *cobra.Command {
 	flags.DurationVar(&o.To, "to", 20*time.Second, "where the log ends")
 	flags.StringVar(&o.Dir, "dir", filepath.Join(os.TempDir(), "palisade-replay"), "the `FOLDER` that keeps each recording for the next replay")
 	flags.StringVar(&o.Profile, "profile", "", "a `FOLDER` for profiles of all that is timed, and of the heap")
+	flags.BoolVar(&o.Collecting, "collecting", false, "keep the collector of garbage at work while commands are timed")
 	return cmd
 }

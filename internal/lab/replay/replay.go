@@ -14,6 +14,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
@@ -28,6 +30,8 @@ type Options struct {
 	Dir string
 	// The log up to From only warms the replica up. From there it is measured, up to To.
 	From, To time.Duration
+	// Collecting keeps the collector at work while commands are timed.
+	Collecting bool
 	// Profile, unless empty, is a folder for profiles of all that is timed, and of the heap before and afterwards.
 	Profile string
 	// Progress is told what takes long.
@@ -122,7 +126,9 @@ func (f *Figures) apply(r *replica.Replica, log tape, o Options) error {
 			if err := cmp.Or(profile(o.Profile, "warm", pprof.WriteHeapProfile), profile(o.Profile, "cpu", pprof.StartCPUProfile)); err != nil {
 				return err
 			}
-			measuring = true
+			if measuring = true; o.Collecting {
+				defer keepCollecting()()
+			}
 		}
 		bytesBefore, objectsBefore := allocated()
 		began := threadTime()
@@ -148,6 +154,21 @@ func (f *Figures) apply(r *replica.Replica, log tape, o Options) error {
 	f.CommandUS, f.CommandBytes, f.CommandAllocations = micros(total)/n, bytes/n, objects/n
 	f.BusyShare, f.Kinds = total.Seconds()/(o.To-o.From).Seconds(), times.solve()
 	return nil
+}
+
+// keepCollecting starts each collection as the last one ends.
+func keepCollecting() (stop func()) {
+	var stopped atomic.Bool
+	var collector sync.WaitGroup
+	collector.Go(func() {
+		for !stopped.Load() {
+			runtime.GC()
+		}
+	})
+	return func() {
+		stopped.Store(true)
+		collector.Wait()
+	}
 }
 
 // release has the replica's other parts take in its editions, which they would otherwise keep for ever.
