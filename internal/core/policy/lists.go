@@ -105,9 +105,7 @@ func (t *Table) addEntries(v id.Version, list id.Group, networks Networks) {
 			lives[merged], l.lengths = entryLife{p.key(), list, Span{v, id.Forever}}, l.lengths|1<<p.Bits
 		}
 	}
-	if l.lives = lives; old < merged {
-		l.lives = append(lives[:old], lives[merged:]...)
-	}
+	l.lives = slices.Delete(lives, old, merged)
 }
 
 func (t *Table) removeEntries(v id.Version, list id.Group, networks Networks) {
