@@ -99,15 +99,15 @@ type AuditQuery struct {
 
 // Audit lists the tenant's writes, oldest first.
 func (t *TenantClient) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
-	return t.c.audit(ctx, t.path+"/audit", q)
+	return t.c.audit(ctx, t.path, q)
 }
 
 // Audit lists the writes to hosts, pools, tenants and tokens or, given a Token or an Address, those in all tenants too. Operators only.
 func (c *Client) Audit(ctx context.Context, q AuditQuery) iter.Seq2[AuditEntry, error] {
-	return c.audit(ctx, "/v1/audit", q)
+	return c.audit(ctx, "/v1", q)
 }
 
-func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2[AuditEntry, error] {
+func (c *Client) audit(ctx context.Context, scope string, q AuditQuery) iter.Seq2[AuditEntry, error] {
 	return func(yield func(AuditEntry, error) bool) {
 		query := url.Values{
 			"limit": {strconv.Itoa(MaxPage)}, "after": {formatVersion(q.After)}, "since": {formatTime(q.Since)}, "until": {formatTime(q.Until)},
@@ -116,7 +116,7 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 		if q.NewestFirst {
 			query.Set("order", "newest")
 		}
-		path, told, onNamesakes := path, map[Version]bool{}, q.OnNamesakes
+		scope, told, onNamesakes := scope, map[Version]bool{}, q.OnNamesakes
 		tell := func(hear func(HistoryGap), gaps []HistoryGap) {
 			for _, gap := range gaps {
 				if hear != nil && !told[gap.Through] {
@@ -126,7 +126,7 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 			}
 		}
 		for {
-			page, err := get[AuditPage](ctx, c, withQuery(path, query))
+			page, err := get[AuditPage](ctx, c, withQuery(scope+"/audit", query))
 			if err != nil {
 				yield(AuditEntry{}, err)
 				return
@@ -143,7 +143,7 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 				}
 			}
 			if page.Filter.Tenant != "" {
-				path = c.Tenant(page.Filter.Tenant).path + "/audit"
+				scope = c.Tenant(page.Filter.Tenant).path
 			}
 			query.Set("group", cmp.Or(string(page.Filter.Group), query.Get("group")))
 			query.Set("vm", cmp.Or(string(page.Filter.VM), query.Get("vm")))
@@ -152,13 +152,32 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 			if page.Next != "" {
 				continue
 			}
-			if !q.Follow || !sleep(ctx, 250*time.Millisecond) {
+			if !q.Follow {
+				return
+			}
+			after, more := c.followTrail(ctx, scope, q, query, page.Version, yield)
+			if !more || !sleep(ctx, 250*time.Millisecond) {
 				return
 			}
 			query.Del("order")
-			query.Set("after", formatVersion(max(q.After, page.Version)))
+			query.Set("after", formatVersion(after))
 		}
 	}
+}
+
+// followTrail goes on from a page with the stream of events. It asks for more pages if that meets a gap or a restore, which they describe.
+func (c *Client) followTrail(ctx context.Context, scope string, q AuditQuery, resolved url.Values, after Version, yield func(AuditEntry, error) bool) (_ Version, more bool) {
+	from := EventQuery{After: new(after), Group: GroupID(resolved.Get("group")), VM: VMID(resolved.Get("vm")), Token: TokenID(resolved.Get("token")), Address: q.Address}
+	for e, err := range entriesOf(ctx, func(ctx context.Context) iter.Seq2[Event, error] { return c.events(ctx, scope, from) }) {
+		if CodeOf(err) == CodeNoHistory {
+			return max(after, q.After), true
+		}
+		inRange := e.Version > q.After && !e.At.Before(q.Since) && (q.Until.IsZero() || !e.At.After(q.Until))
+		if after = e.Version; (err != nil || inRange) && !yield(e, err) {
+			break
+		}
+	}
+	return 0, false
 }
 
 // Moment is a point in the past.

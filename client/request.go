@@ -252,6 +252,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	ctx, cancel := context.WithCancel(ctx)
 	began, watchdog := time.Now(), c.watch(to, c.cfg.AttemptTimeout+max(r.slow, uploadTime(body)), first, cancel)
 	var resp *http.Response
+	streams := false
 	end := func() {
 		if resp != nil {
 			_ = resp.Body.Close()
@@ -260,7 +261,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		cancel()
 	}
 	defer func() {
-		if failure == nil || failure.rest == nil {
+		if !streams && (failure == nil || failure.rest == nil) {
 			end()
 		}
 	}()
@@ -319,6 +320,14 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 			return timeout
 		}
 		return unreachable(io.ErrUnexpectedEOF)
+	}
+	if s, ok := r.out.(*stream); ok && resp.StatusCode == http.StatusOK {
+		watchdog.stop()
+		*s, streams = stream{header: resp.Header, body: resp.Body, cancel: cancel, end: end}, true
+		return nil
+	}
+	if resp.Header.Get("Content-Type") == LinesType {
+		return &Error{Code: CodeInvalid, Message: "that route's answer has no end: follow it with `palisade events`, or with the Go client's Events"}
 	}
 	if w, ok := r.out.(io.Writer); ok && resp.StatusCode == http.StatusOK {
 		if sized, ok := w.(interface{ Expect(length int64) }); ok {

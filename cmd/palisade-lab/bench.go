@@ -63,6 +63,7 @@ func benchCommand() *cobra.Command {
 	flags.Float64Var(&f.Rate, "rate", 0, "changes a second in the first phase; the others keep their ratio to it")
 	flags.Float64SliceVar(&f.Sweep, "sweep", nil, "run only the first phase, once at each of these `RATES`, such as 2000,5000")
 	flags.Float64Var(&f.reads, "reads", 0, "reads a second in every phase, in place of the file's")
+	flags.IntVar(&f.EventReaders, "event-readers", 0, "follow this many streams of events, spread over the tenants")
 	flags.DurationVar(&f.duration, "duration", 0, "scale the phases, and the faults' starts, to this length")
 	flags.IntVar(&f.Replicas, "replicas", 0, "add this many controllers that serve but do not vote")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 0, "pack this many hosts into a worker (default: by the number of cores)")

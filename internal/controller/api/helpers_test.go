@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"io"
@@ -40,7 +41,12 @@ func send(t testing.TB, c *apitest.Cluster, token, request, body string, headers
 		t.Fatal(err)
 	}
 	defer resp.Body.Close()
-	a := answer{status: resp.StatusCode, header: resp.Header, body: string(must(io.ReadAll(resp.Body)))}
+	a := answer{status: resp.StatusCode, header: resp.Header}
+	if strings.Contains(path, "/events") { // which have no end
+		a.body = must(bufio.NewReader(resp.Body).ReadString('\n'))
+	} else {
+		a.body = string(must(io.ReadAll(resp.Body)))
+	}
 	if a.status >= http.StatusBadRequest {
 		if err := json.Unmarshal([]byte(a.body), &a.err); err != nil || a.err.Code == "" || a.err.RequestID == "" || a.err.Status != a.status {
 			t.Fatalf("%s: the %d is not in the API's form: %s", request, a.status, a.body)

@@ -36,7 +36,7 @@ var (
 )
 
 func isMark(r *model.Record) bool {
-	return r.At == 0 && r.Tenant == 0 && r.What == "" && r.Confirms == nil && r.Completes == 0 && r.Machines == nil
+	return r.At == 0 && r.Tenant == 0 && r.What == "" && !r.IsSequel() && r.Machines == nil
 }
 
 func appendFrame(to *bytes.Buffer, r *model.Record) {

@@ -38,6 +38,7 @@ const (
 	tokenNameKey
 	blocksKey
 	listKey
+	sequelsKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -60,6 +61,9 @@ func Quarantines(t id.Tenant) Key { return Key{kind: quarantineKey, tenant: t} }
 
 // Address finds when an address changed hands.
 func Address(a policy.Addr) Key { return Key{kind: addressKey, number: uint64(a)} }
+
+// Sequels finds all that a tenant's trail does not show: see Record.IsSequel. Those from before release 0.6.0 lack the key.
+func Sequels(t id.Tenant) Key { return Key{kind: sequelsKey, tenant: t} }
 
 // Machines finds changes to the addresses of hosts and controllers.
 var Machines = Key{kind: machinesKey}
@@ -104,6 +108,9 @@ func eachKey(r *model.Record, add func(Key)) {
 	}
 	if r.Completes != 0 {
 		add(completion(t, r.Completes))
+	}
+	if r.IsSequel() {
+		add(Sequels(t))
 	}
 	if !r.IsEntry() {
 		return
@@ -164,8 +171,8 @@ func changed[T comparable](was, now T, visit func(T)) {
 	}
 }
 
-// matches tells a record that has the keys from one that shares their hashes.
-func matches(r *model.Record, keys []Key) bool {
+// Matches reports whether a record has all the keys, and does not just share their hashes.
+func Matches(r *model.Record, keys []Key) bool {
 	var found uint
 	eachKey(r, func(k Key) {
 		for i := range keys {

@@ -9,7 +9,7 @@ import (
 
 func TestAnEntryIsFoundByTheVMThatItConcerns(t *testing.T) {
 	entry := &model.Record{Tenant: 1, What: "take a snapshot", Concerns: []id.VM{2}}
-	if !matches(entry, []Key{VM(1, 2)}) || matches(entry, []Key{VM(1, 3)}) {
+	if !Matches(entry, []Key{VM(1, 2)}) || Matches(entry, []Key{VM(1, 3)}) {
 		t.Error("it is not found by that VM alone")
 	}
 }

@@ -80,6 +80,12 @@ func (s *Store) wasSought(g Gap) bool {
 	})
 }
 
+// GaveUp reports whether a gap will stay: the retention made it, or the other controllers were found to lack it too.
+func (s *Store) GaveUp(g Gap) bool {
+	g.After = max(g.After, s.summary.Load().pruned)
+	return g.Old || g.thinned || g.After >= g.Through || s.wasSought(g)
+}
+
 func (s *Store) unsought() bool {
 	return slices.ContainsFunc(s.missing(), func(g Gap) bool { return !s.wasSought(g) })
 }

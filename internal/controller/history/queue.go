@@ -99,6 +99,9 @@ func (s *Store) Add(through id.Version, lists ...[]model.Record) {
 		last.records = appendEach(last.records, records)
 	}
 	q.bytes += weigh(through-q.applied, last.records[before:])
+	if through > q.applied {
+		s.feed.offer(run{q.applied, through, last.records[before:]})
+	}
 	last.through, q.applied = through, through
 	if q.bytes > flushBytes {
 		s.flushSoon()
@@ -119,6 +122,7 @@ func (s *Store) Loaded(version id.Version) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.runs, q.applied, q.loaded = append(q.runs, run{after: version, through: version}), version, version
+	s.feed.offer(run{after: version, through: version})
 	s.flushSoon()
 }
 

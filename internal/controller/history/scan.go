@@ -22,6 +22,8 @@ import (
 // Query selects the records that have all of Keys, of which there is at least one.
 type Query struct {
 	Keys []Key
+	// Or, unless nil, selects the records that have it too.
+	Or *Key
 	// Through is a version that this replica has applied.
 	After, Through id.Version
 	// Since and Until are included. Zero is no bound.
@@ -254,7 +256,7 @@ func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets
 		if err != nil {
 			return false, err
 		}
-		if r == nil || !matches(r, q.Keys) {
+		if r == nil || !Matches(r, q.Keys) && (q.Or == nil || !Matches(r, []Key{*q.Or})) {
 			continue
 		}
 		if abridged != nil && (!isPart || r.Version != abridged.Version || r.Tenant != abridged.Tenant) {
@@ -330,8 +332,15 @@ func find(index finder, through id.Version, q *Query) (offsets []uint32, err err
 			found = slices.DeleteFunc(offsets, func(offset uint32) bool { _, both := slices.BinarySearch(found, offset); return !both })
 		}
 		if offsets = found; len(offsets) == 0 {
-			return nil, nil
+			break
 		}
+	}
+	if q.Or != nil {
+		found, err := index.lookUp(q.Or.hash(&scratch))
+		if err != nil {
+			return nil, err
+		}
+		offsets = model.SortedSet(append(offsets, found...))
 	}
 	if len(offsets) <= blockRecords {
 		return offsets, nil

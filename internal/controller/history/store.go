@@ -29,6 +29,7 @@ type Store struct {
 	log  *slog.Logger
 
 	queue             queue
+	feed              feed
 	flushing, stopped atomic.Bool
 	// summary is for those who must not wait for mu.
 	summary atomic.Pointer[summary]

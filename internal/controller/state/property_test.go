@@ -233,6 +233,7 @@ func TestRandomHistories(t *testing.T) {
 				r.addGuests()
 			}
 			twin, voter := reload(t, r.Live), reload(t, r.Live)
+			told := toldStatuses{}
 			var held func(io.Writer) error
 			var heldBytes []byte
 			for step := range 1200 {
@@ -246,6 +247,7 @@ func TestRandomHistories(t *testing.T) {
 				drift := twin.Results() - r.Results()
 				got := r.run(c)
 				checkCapacity()
+				told.check(t, r.Live, got.Records)
 				if repeated := voter.Apply(&c); voter.Results() != r.Results() {
 					t.Fatalf("step %d: two voters answered %+v and %+v", step, got, repeated)
 				}

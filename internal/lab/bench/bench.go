@@ -46,6 +46,8 @@ type Options struct {
 	ControllerThreads int
 	// Replicas is how many controllers to add that do not vote.
 	Replicas int
+	// EventReaders is how many streams of events the driver follows meanwhile.
+	EventReaders int
 	// IgnoreHolds is that of client.Config.
 	IgnoreHolds bool
 

@@ -25,6 +25,7 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	if err := tell(ctx, r.workers, "Settle", fleet.None{}); err != nil {
 		return err
 	}
+	defer r.followEvents(ctx)()
 	defer r.prepareHeap()()
 	r.say("loaded in %.1f s; running for %v", report.LoadS, r.spec.Length())
 	left := r.layout.driver.enter()

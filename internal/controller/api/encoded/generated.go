@@ -12,6 +12,7 @@ import (
 // Answers has a value of each type that has an encoder.
 var Answers = []any{
 	client.Change{},
+	client.Event{},
 	client.VM{},
 	client.Page[client.VM]{},
 	client.Group{},
@@ -22,6 +23,8 @@ func (e *encoder) answer(b []byte, v any) (_ []byte, known bool) {
 	switch v := v.(type) {
 	case client.Change:
 		return e.appendChange(b, &v), true
+	case client.Event:
+		return e.appendEvent(b, &v), true
 	case client.VM:
 		return e.appendVM(b, &v), true
 	case client.Page[client.VM]:
@@ -108,6 +111,83 @@ func (e *encoder) appendChange(b []byte, v *client.Change) []byte {
 			b = append(b, "null"...)
 		} else {
 			b = e.appendProgress(b, &(*v.Progress))
+		}
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendEvent(b []byte, v *client.Event) []byte {
+	_ = struct {
+		Version  client.Version
+		At       time.Time
+		Changes  []client.EventChange
+		Outcomes []client.Outcome
+		VMs      []client.VMEvent
+		Hosts    []client.HostEvent
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"version":`...)
+	b = strconv.AppendUint(b, uint64(v.Version), 10)
+	b = append(b, ',')
+	if !v.At.IsZero() {
+		b = append(b, `"at":`...)
+		b = append(v.At.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if len(v.Changes) > 0 {
+		b = append(b, `"changes":`...)
+		if v.Changes == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Changes {
+				b = e.appendEventChange(b, &v.Changes[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	if len(v.Outcomes) > 0 {
+		b = append(b, `"outcomes":`...)
+		if v.Outcomes == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Outcomes {
+				b = e.appendOutcome(b, &v.Outcomes[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	if len(v.VMs) > 0 {
+		b = append(b, `"vms":`...)
+		if v.VMs == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.VMs {
+				b = e.appendVMEvent(b, &v.VMs[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	if len(v.Hosts) > 0 {
+		b = append(b, `"hosts":`...)
+		if v.Hosts == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Hosts {
+				b = e.appendHostEvent(b, &v.Hosts[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
 		}
 		b = append(b, ',')
 	}
@@ -699,6 +779,187 @@ func (e *encoder) appendProgress(b []byte, v *client.Progress) []byte {
 	return closed(b, '}')
 }
 
+func (e *encoder) appendEventChange(b []byte, v *client.EventChange) []byte {
+	_ = struct {
+		client.AuditEntry
+		Awaits []client.Step
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	_ = struct {
+		Version     client.Version
+		At          time.Time
+		Tenant      client.TenantID
+		Actor       client.TokenID
+		ActorName   string
+		ActorRole   client.Role
+		Summary     string
+		Note        string
+		Details     []client.AuditDetail
+		Pending     bool
+		EnforcedAt  *time.Time
+		RolledOutAt *time.Time
+		Failure     string
+	}(v.AuditEntry) // If this does not compile, run go generate in this folder.
+	b = append(b, `"version":`...)
+	b = strconv.AppendUint(b, uint64(v.AuditEntry.Version), 10)
+	b = append(b, ',')
+	b = append(b, `"at":`...)
+	b = append(v.AuditEntry.At.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	if v.AuditEntry.Tenant != "" {
+		b = append(b, `"tenant":`...)
+		b = appendString(b, v.AuditEntry.Tenant)
+		b = append(b, ',')
+	}
+	if v.AuditEntry.Actor != "" {
+		b = append(b, `"actor":`...)
+		b = appendString(b, v.AuditEntry.Actor)
+		b = append(b, ',')
+	}
+	if v.AuditEntry.ActorName != "" {
+		b = append(b, `"actor_name":`...)
+		b = appendString(b, v.AuditEntry.ActorName)
+		b = append(b, ',')
+	}
+	if v.AuditEntry.ActorRole != "" {
+		b = append(b, `"actor_role":`...)
+		b = appendString(b, v.AuditEntry.ActorRole)
+		b = append(b, ',')
+	}
+	b = append(b, `"summary":`...)
+	b = appendString(b, v.AuditEntry.Summary)
+	b = append(b, ',')
+	if v.AuditEntry.Note != "" {
+		b = append(b, `"note":`...)
+		b = appendString(b, v.AuditEntry.Note)
+		b = append(b, ',')
+	}
+	if len(v.AuditEntry.Details) > 0 {
+		b = append(b, `"details":`...)
+		if v.AuditEntry.Details == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.AuditEntry.Details {
+				b = e.appendAuditDetail(b, &v.AuditEntry.Details[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	if v.AuditEntry.Pending {
+		b = append(b, `"pending":`...)
+		b = strconv.AppendBool(b, bool(v.AuditEntry.Pending))
+		b = append(b, ',')
+	}
+	if v.AuditEntry.EnforcedAt != nil {
+		b = append(b, `"enforced_at":`...)
+		if v.AuditEntry.EnforcedAt == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append((*v.AuditEntry.EnforcedAt).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		}
+		b = append(b, ',')
+	}
+	if v.AuditEntry.RolledOutAt != nil {
+		b = append(b, `"rolled_out_at":`...)
+		if v.AuditEntry.RolledOutAt == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append((*v.AuditEntry.RolledOutAt).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		}
+		b = append(b, ',')
+	}
+	if v.AuditEntry.Failure != "" {
+		b = append(b, `"failure":`...)
+		b = appendString(b, v.AuditEntry.Failure)
+		b = append(b, ',')
+	}
+	if len(v.Awaits) > 0 {
+		b = append(b, `"awaits":`...)
+		if v.Awaits == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Awaits {
+				b = appendString(b, v.Awaits[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendOutcome(b []byte, v *client.Outcome) []byte {
+	_ = struct {
+		Version client.Version
+		Step    client.Step
+		Failure string
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"version":`...)
+	b = strconv.AppendUint(b, uint64(v.Version), 10)
+	b = append(b, ',')
+	b = append(b, `"step":`...)
+	b = appendString(b, v.Step)
+	b = append(b, ',')
+	if v.Failure != "" {
+		b = append(b, `"failure":`...)
+		b = appendString(b, v.Failure)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendVMEvent(b []byte, v *client.VMEvent) []byte {
+	_ = struct {
+		ID     client.VMID
+		Name   string
+		State  client.VMState
+		Reason string
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"id":`...)
+	b = appendString(b, v.ID)
+	b = append(b, ',')
+	if v.Name != "" {
+		b = append(b, `"name":`...)
+		b = appendString(b, v.Name)
+		b = append(b, ',')
+	}
+	b = append(b, `"state":`...)
+	b = appendString(b, v.State)
+	b = append(b, ',')
+	if v.Reason != "" {
+		b = append(b, `"reason":`...)
+		b = appendString(b, v.Reason)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendHostEvent(b []byte, v *client.HostEvent) []byte {
+	_ = struct {
+		ID    client.HostID
+		Name  string
+		State string
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"id":`...)
+	b = appendString(b, v.ID)
+	b = append(b, ',')
+	b = append(b, `"name":`...)
+	b = appendString(b, v.Name)
+	b = append(b, ',')
+	b = append(b, `"state":`...)
+	b = appendString(b, v.State)
+	b = append(b, ',')
+	return closed(b, '}')
+}
+
 func (e *encoder) appendQuarantine(b []byte, v *client.Quarantine) []byte {
 	_ = struct {
 		By          client.Role
@@ -1042,6 +1303,286 @@ func (e *encoder) appendHolder(b []byte, v *client.Holder) []byte {
 	if v.LosesLeaseInMS != 0 {
 		b = append(b, `"loses_lease_in_ms":`...)
 		b = strconv.AppendInt(b, int64(v.LosesLeaseInMS), 10)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendAuditDetail(b []byte, v *client.AuditDetail) []byte {
+	_ = struct {
+		Action      string
+		Text        string
+		Group       client.GroupID
+		GroupName   string
+		Rule        *client.Rule
+		RuleSet     client.RuleSetID
+		Block       *client.Block
+		Expired     bool
+		VM          client.VMID
+		VMName      string
+		Address     string
+		AddressList *client.ListChange
+		ID          string
+		Name        string
+		Values      []client.AuditValue
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"action":`...)
+	b = appendString(b, v.Action)
+	b = append(b, ',')
+	b = append(b, `"text":`...)
+	b = appendString(b, v.Text)
+	b = append(b, ',')
+	if v.Group != "" {
+		b = append(b, `"group":`...)
+		b = appendString(b, v.Group)
+		b = append(b, ',')
+	}
+	if v.GroupName != "" {
+		b = append(b, `"group_name":`...)
+		b = appendString(b, v.GroupName)
+		b = append(b, ',')
+	}
+	if v.Rule != nil {
+		b = append(b, `"rule":`...)
+		if v.Rule == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendRule(b, &(*v.Rule))
+		}
+		b = append(b, ',')
+	}
+	if v.RuleSet != "" {
+		b = append(b, `"rule_set":`...)
+		b = appendString(b, v.RuleSet)
+		b = append(b, ',')
+	}
+	if v.Block != nil {
+		b = append(b, `"block":`...)
+		if v.Block == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendBlock(b, &(*v.Block))
+		}
+		b = append(b, ',')
+	}
+	if v.Expired {
+		b = append(b, `"expired":`...)
+		b = strconv.AppendBool(b, bool(v.Expired))
+		b = append(b, ',')
+	}
+	if v.VM != "" {
+		b = append(b, `"vm":`...)
+		b = appendString(b, v.VM)
+		b = append(b, ',')
+	}
+	if v.VMName != "" {
+		b = append(b, `"vm_name":`...)
+		b = appendString(b, v.VMName)
+		b = append(b, ',')
+	}
+	if v.Address != "" {
+		b = append(b, `"address":`...)
+		b = appendString(b, v.Address)
+		b = append(b, ',')
+	}
+	if v.AddressList != nil {
+		b = append(b, `"address_list":`...)
+		if v.AddressList == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendListChange(b, &(*v.AddressList))
+		}
+		b = append(b, ',')
+	}
+	if v.ID != "" {
+		b = append(b, `"id":`...)
+		b = appendString(b, v.ID)
+		b = append(b, ',')
+	}
+	if v.Name != "" {
+		b = append(b, `"name":`...)
+		b = appendString(b, v.Name)
+		b = append(b, ',')
+	}
+	if len(v.Values) > 0 {
+		b = append(b, `"values":`...)
+		if v.Values == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Values {
+				b = e.appendAuditValue(b, &v.Values[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendBlock(b []byte, v *client.Block) []byte {
+	_ = struct {
+		CIDR        string
+		Direction   client.Direction
+		Protocol    client.Protocol
+		Ports       client.Ports
+		ICMPType    *int
+		ICMPCode    *int
+		Description *string
+		client.Term
+		By      client.Role
+		Set     client.RuleSetID
+		Since   time.Time
+		Pending bool
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"cidr":`...)
+	b = appendString(b, v.CIDR)
+	b = append(b, ',')
+	if v.Direction != "" {
+		b = append(b, `"direction":`...)
+		b = appendString(b, v.Direction)
+		b = append(b, ',')
+	}
+	if v.Protocol != "" {
+		b = append(b, `"protocol":`...)
+		b = appendString(b, v.Protocol)
+		b = append(b, ',')
+	}
+	if v.Ports != "" {
+		b = append(b, `"ports":`...)
+		b = appendString(b, v.Ports)
+		b = append(b, ',')
+	}
+	if v.ICMPType != nil {
+		b = append(b, `"icmp_type":`...)
+		if v.ICMPType == nil {
+			b = append(b, "null"...)
+		} else {
+			b = strconv.AppendInt(b, int64((*v.ICMPType)), 10)
+		}
+		b = append(b, ',')
+	}
+	if v.ICMPCode != nil {
+		b = append(b, `"icmp_code":`...)
+		if v.ICMPCode == nil {
+			b = append(b, "null"...)
+		} else {
+			b = strconv.AppendInt(b, int64((*v.ICMPCode)), 10)
+		}
+		b = append(b, ',')
+	}
+	if v.Description != nil {
+		b = append(b, `"description":`...)
+		if v.Description == nil {
+			b = append(b, "null"...)
+		} else {
+			b = appendString(b, (*v.Description))
+		}
+		b = append(b, ',')
+	}
+	_ = struct {
+		Expires    time.Time
+		TTLSeconds *int
+	}(v.Term) // If this does not compile, run go generate in this folder.
+	if !v.Term.Expires.IsZero() {
+		b = append(b, `"expires":`...)
+		b = append(v.Term.Expires.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if v.Term.TTLSeconds != nil {
+		b = append(b, `"ttl_seconds":`...)
+		if v.Term.TTLSeconds == nil {
+			b = append(b, "null"...)
+		} else {
+			b = strconv.AppendInt(b, int64((*v.Term.TTLSeconds)), 10)
+		}
+		b = append(b, ',')
+	}
+	if v.By != "" {
+		b = append(b, `"by":`...)
+		b = appendString(b, v.By)
+		b = append(b, ',')
+	}
+	if v.Set != "" {
+		b = append(b, `"set":`...)
+		b = appendString(b, v.Set)
+		b = append(b, ',')
+	}
+	if !v.Since.IsZero() {
+		b = append(b, `"since":`...)
+		b = append(v.Since.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if v.Pending {
+		b = append(b, `"pending":`...)
+		b = strconv.AppendBool(b, bool(v.Pending))
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendListChange(b []byte, v *client.ListChange) []byte {
+	_ = struct {
+		Name    string
+		Added   []string
+		Removed []string
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"name":`...)
+	b = appendString(b, v.Name)
+	b = append(b, ',')
+	if len(v.Added) > 0 {
+		b = append(b, `"added":`...)
+		if v.Added == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Added {
+				b = appendString(b, v.Added[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	if len(v.Removed) > 0 {
+		b = append(b, `"removed":`...)
+		if v.Removed == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Removed {
+				b = appendString(b, v.Removed[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendAuditValue(b []byte, v *client.AuditValue) []byte {
+	_ = struct {
+		Name string
+		From string
+		To   string
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"name":`...)
+	b = appendString(b, v.Name)
+	b = append(b, ',')
+	if v.From != "" {
+		b = append(b, `"from":`...)
+		b = appendString(b, v.From)
+		b = append(b, ',')
+	}
+	if v.To != "" {
+		b = append(b, `"to":`...)
+		b = appendString(b, v.To)
 		b = append(b, ',')
 	}
 	return closed(b, '}')

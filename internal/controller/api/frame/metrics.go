@@ -17,6 +17,7 @@ type metrics struct {
 	stages              stageTimes
 	refusals            *prometheus.CounterVec
 	joins, fences, lost prometheus.Counter
+	streamsCut          prometheus.Counter
 	Recent              series
 	// Fleet has what concerns tenants, VMs and hosts. withheld stands in for it where the caller's token cannot be checked.
 	Fleet, Withheld *prometheus.Registry
@@ -40,6 +41,10 @@ func newMetrics(s *Server) *metrics {
 		fences: counter("palisade_fences_total", "Sessions fenced. Every controller counts all since it started."),
 		lost:   counter("palisade_leases_lost_total", "Times that a host was left with no lease. Every controller counts all since it started."),
 	}
+	m.streamsCut = counter("palisade_event_readers_cut_total", "Readers of events that this controller cut off, because they did not take what they were sent.")
+	s.Opts.Registry.MustRegister(m.streamsCut, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "palisade_event_readers", Help: "Streams of events that are open at this controller.",
+	}, func() float64 { return float64(s.streams.size()) }))
 	for code := range statuses {
 		m.refusals.WithLabelValues(string(code)) // so that the first one shows as an increase
 	}

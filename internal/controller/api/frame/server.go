@@ -126,6 +126,7 @@ type Server struct {
 	unattended *share.Budget
 	rollouts   rollouts
 	vigil      vigil
+	streams    vigil
 	// Yield lets all else that is ready run.
 	Yield func()
 }
@@ -165,7 +166,7 @@ func New(backend Backend, opts Options) *Server {
 	s.meter = meter.New(meter.Config{Processors: processors, RunQueue: s.Writes.RunQueue, Reads: s.Reads.Delay, Backlog: s.Writes.Backlog})
 	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
 	s.rollouts.start(backend.Peek)
-	s.vigil.read = s.ReadFresh
+	s.vigil.read, s.streams.read = s.ReadFresh, s.ReadFresh
 	s.Metrics = newMetrics(s)
 	s.Huma = huma.NewAPI(humaConfig(), adapter{s})
 	s.servePublic("GET "+console.Path, console.Handler())

@@ -33,7 +33,7 @@ const (
 // AuditRange is the input of the audit routes.
 type AuditRange struct {
 	frame.Paged
-	After   uint64 `query:"after" doc:"Only entries with a later version. To follow the trail, ask again with the version of the last page."`
+	After   uint64 `query:"after" doc:"Only entries with a later version. To follow the trail, give the version of the last page to the route of events."`
 	Since   string `query:"since" doc:"Only entries from this time on, in the form 2026-03-01T14:00:00Z."`
 	Until   string `query:"until" doc:"Only entries up to this time."`
 	Token   string `query:"token" doc:"Only what this token did: an id, or a name. A name stands for every token that has had it, revoked or not."`

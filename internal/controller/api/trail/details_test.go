@@ -16,7 +16,7 @@ import (
 // Package state's tests hold each command to recording its effects, and this one holds the API to showing them.
 func TestEveryFieldOfARecordIsShown(t *testing.T) {
 	const shownElsewhere = "Record.Deleted Record.Machines Record.Resumes Record.Waits Record.Confirms Record.WaitsForVMs Record.Completes Record.Failure " +
-		"Record.Concerns Record.Lag Record.Old Record.Enforced Record.Version GroupChange.Before GroupChange.EndsBefore ObjectChange.Deleted VMFacts.Groups"
+		"Record.VMEvents Record.HostEvents Record.Concerns Record.Lag Record.Old Record.Enforced Record.Version GroupChange.Before GroupChange.EndsBefore ObjectChange.Deleted VMFacts.Groups"
 	record := &model.Record{
 		Groups:  []model.GroupChange{{Name: "g", Description: new("d")}},
 		VMs:     []model.VMChange{{After: &model.VMFacts{}}, {Before: &model.VMFacts{}, After: &model.VMFacts{}, Did: []string{"start"}}},

@@ -1,4 +1,4 @@
-// Package trail has the API's routes for the audit trail and usage.
+// Package trail has the API's routes for the audit trail, events and usage.
 package trail
 
 import "github.com/palisade-cloud/palisade/internal/controller/api/frame"
@@ -9,6 +9,7 @@ type routes struct{ *frame.Server }
 func Register(server *frame.Server) {
 	s := routes{server}
 	s.auditRoutes()
+	s.eventRoutes()
 	s.timeRoutes()
 	s.usageRoutes()
 }

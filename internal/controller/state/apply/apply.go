@@ -46,6 +46,7 @@ func (a *Applier) Apply(c *Command) model.Result {
 		w.recordObjects(before)
 	}
 	w.settleOperations()
+	w.announceVMs()
 	w.result.Touched = model.SortedSet(w.result.Touched)
 	w.result.Reassigned = model.SortedSet(w.result.Reassigned)
 	w.hashResult()
@@ -70,6 +71,8 @@ type write struct {
 	// toNote are the VMs whose disks' notes or doubts may have come a step further.
 	toNote []id.VM
 	toTell []tiding
+	// toAnnounce are the VMs whose statuses the command may have changed.
+	toAnnounce []ownedVM
 	// forsaken is for each tenant's Record.
 	forsaken map[id.Tenant][]policy.Addr
 	// forsaking are the doubted addresses that the change in hand lets return to no VM.
@@ -291,6 +294,7 @@ func (w *write) restore(r *Restore) *model.Error {
 		w.restoreVMs(w.EditHost(h))
 		w.Ledger().SetUnlisted(h, true)
 	}
+	w.toAnnounce = nil // Every status is now unknown, which the entries imply.
 	const what = "restore from a backup, which undid every change made since it was taken"
 	for _, t := range w.TenantsByName() {
 		w.record(t, what)

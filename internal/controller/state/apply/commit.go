@@ -46,6 +46,7 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 		w.followGroupsInCapture(was, now)
 		w.StoreVM(diff)
 		w.noteAttachment(was, now)
+		w.announceIfStuck(was, now)
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {
 			w.unbindVM(w.EditHost(was.Host), was)
 		}

@@ -152,6 +152,7 @@ func (w *write) declareHostOff(h *store.HostEntry) *model.Error {
 	w.Ledger().DeclareOff(h.ID)
 	h.Unreported = false // Its addresses stay closed, since it would take calls at them from its next boot.
 	w.followLease(h)
+	w.announceAbsence(h)
 	w.rescue([]id.Host{h.ID})
 	if h.Store.Census != 0 {
 		w.followCensus()

@@ -132,6 +132,9 @@ func (w *write) review(target id.VM) {
 		awaits = 0
 	}
 	if paid {
+		if v != nil && owed.NearlyPaid && slices.ContainsFunc(owed.Asks, w.isOfPower(target)) { // its report came before its network was enforced
+			w.announceLater(v)
+		}
 		w.endDebt(target, w.isOfPower(target), func(a model.Ask) *model.Failure {
 			if v != nil && v.Reported == vm.Crashed && !a.Off {
 				return &model.Failure{VM: target, Why: w.ReportedTrouble(v)}

@@ -23,6 +23,9 @@ func (w *write) setPhase(v model.VM, phase vm.Phase, reason string, signs vm.Sig
 		v.LastOff = v.IsOff()
 	}
 	w.StorePhase(&was, &v)
+	if phase != was.Reported {
+		w.announceLater(&v)
+	}
 	w.reviewLater(v.ID)
 	if v.NextDisk != 0 {
 		w.toAdvance = append(w.toAdvance, v.Host)
@@ -80,6 +83,7 @@ func (w *write) rollOut(c *rollout.Command) {
 		w.Settings().UnsettledAt = w.at
 		for _, h := range w.HostsByName() {
 			w.unbindRestored(w.EditHost(h))
+			w.announceAbsence(w.HostEntry(h))
 		}
 		for _, t := range w.AwaitingTenants() {
 			w.confirmRecords(t)
@@ -92,6 +96,7 @@ func (w *write) rollOut(c *rollout.Command) {
 	for _, h := range slices.Concat(dark, outcome.Rebooted) {
 		w.forgetRunning(w.EditHost(h))
 	}
+	w.announceHosts(outcome.Joined, dark)
 	w.rescue(dark)
 	w.beginLives(committed)
 }
@@ -102,6 +107,8 @@ func (w *write) forgetRunning(h *store.HostEntry) {
 	for _, v := range w.VMsOn(h) {
 		if v.Reported == vm.Running || v.Reported == vm.Ignored || v.Reported == vm.Paused {
 			w.setPhase(*v, 0, "", 0)
+		} else {
+			w.announceIfUnreachable(v)
 		}
 	}
 }

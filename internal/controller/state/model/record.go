@@ -36,6 +36,10 @@ type Record struct {
 	// Deleted is the tenant's name, in its last record.
 	Deleted string `cbor:"13,keyasint,omitempty"`
 
+	// VMEvents and HostEvents are each alone in their record.
+	VMEvents   []VMEvent   `cbor:"1380,keyasint,omitempty"`
+	HostEvents []HostEvent `cbor:"1381,keyasint,omitempty"`
+
 	// Machines is alone in its record, but for the first.
 	Machines *MachineChange `cbor:"90,keyasint,omitempty"`
 
@@ -57,9 +61,12 @@ type Record struct {
 	Enforced Time `cbor:"16,keyasint,omitempty"`
 }
 
-// IsEntry reports whether the trail shows the record. The others say when earlier ones took hold, or which addresses machines had.
-func (r *Record) IsEntry() bool {
-	return r.Confirms == nil && r.Completes == 0 && (r.Machines == nil || r.What != "")
+// IsEntry reports whether the trail shows the record. The others are sequels, or say which addresses machines had.
+func (r *Record) IsEntry() bool { return !r.IsSequel() && (r.Machines == nil || r.What != "") }
+
+// IsSequel reports whether the record says when earlier ones took hold, or what became of VMs or hosts.
+func (r *Record) IsSequel() bool {
+	return r.Confirms != nil || r.Completes != 0 || r.VMEvents != nil || r.HostEvents != nil
 }
 
 // BackupPoint is where a backup stands in the history.

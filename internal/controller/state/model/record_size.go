@@ -4,7 +4,7 @@ package model
 
 // Details is about how many lines the trail shows for the record. What serves only for undoing counts as an eighth.
 func (r *Record) Details() int {
-	n := len(r.VMs) + len(r.Taken) + len(r.Released) + len(r.Forsaken) + len(r.Objects) + len(r.Blocks)
+	n := len(r.VMs) + len(r.Taken) + len(r.Released) + len(r.Forsaken) + len(r.Objects) + len(r.Blocks) + len(r.VMEvents) + len(r.HostEvents)
 	for i := range r.Groups {
 		n += r.Groups[i].shown() + r.Groups[i].unshown()/8
 	}

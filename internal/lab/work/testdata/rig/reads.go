@@ -133,6 +133,7 @@ func tryReads() {
 			}
 			switch {
 			case o.OperationID == "backup" || o.OperationID == "get-digest": // only operators', and of the whole state by their nature
+			case strings.HasSuffix(path, "/events"): // It has no end, and reads the history as the trail does.
 			case o.Method == http.MethodGet:
 				for _, query := range queriesOf(o) {
 					try(query, query, nil)

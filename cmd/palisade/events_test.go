@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// eventsUntil follows acme's events, and leaves the bookmarks out.
+func (r *rig) eventsUntil(after client.Version, last func(client.Event) bool) (all []client.Event, _ error) {
+	for e, err := range r.acme.Events(r.ctx, client.EventQuery{After: &after}) {
+		if err != nil {
+			return all, err
+		}
+		if e.IsBookmark() {
+			continue
+		}
+		if all = append(all, e); last(e) {
+			break
+		}
+	}
+	return all, r.ctx.Err()
+}
+
+func (r *rig) createGroup(name string) client.Version {
+	r.Helper()
+	made, err := r.acme.CreateGroup(r.ctx, client.GroupSpec{Name: name})
+	r.ok(err)
+	return made.Version
+}
+
+// Each controller dies in turn, so the reader's does, and the leader.
+func TestEventsHaveNoGapOrRepeatWhileMachinesDie(t *testing.T) {
+	r := newRig(t, 3, 3)
+	dbIsLost := func(e client.Event) bool {
+		return slices.ContainsFunc(e.VMs, func(v client.VMEvent) bool { return v.Name == "db" && v.State == client.VMUnreachable })
+	}
+	began, ended := r.createGroup("first"), make(chan error)
+	var live []client.Event
+	go func() {
+		var err error
+		live, err = r.eventsUntil(began, dbIsLost)
+		ended <- err
+	}()
+	var made, seen []client.Version
+	for _, c := range r.Controllers {
+		for i := range 10 {
+			if made = append(made, r.createGroup(fmt.Sprint("g", len(made)))); i == 4 {
+				c.Kill()
+			}
+		}
+		r.revive(c)
+		r.run("status", "--wait", "1m")
+	}
+	r.Hosts[1].Kill()
+	r.ok(<-ended)
+	r.ok(r.Hosts[1].Start())
+
+	for _, e := range live {
+		if len(e.Changes) > 0 {
+			seen = append(seen, e.Version)
+		}
+	}
+	later, err := r.eventsUntil(began, dbIsLost)
+	r.ok(err)
+	if !slices.Equal(seen, made) || !reflect.DeepEqual(later, live) {
+		t.Errorf("the changes were %v, and a reader saw %v, in %+v; a later one saw %+v", made, seen, live, later)
+	}
+}
+
+func TestEventsGoOnFromBeforeABackupAndNotFromAfterIt(t *testing.T) {
+	r := newRig(t, 1, 2)
+	kept := r.createGroup("kept")
+	r.run("backup", r.path("backup"))
+	undone := r.createGroup("undone")
+	r.killAndRestore(r.path("backup"))
+	r.refused("a restore from a backup has undone", "", "-t", "acme", "events", "--after", fmt.Sprint(undone))
+	events, err := r.eventsUntil(kept-1, func(e client.Event) bool { return e.Version > kept && len(e.Changes) > 0 })
+	r.ok(err)
+	if events[0].Version != kept || !strings.Contains(events[len(events)-1].Changes[0].Summary, "restore") {
+		t.Errorf("the events are %+v", events)
+	}
+}
