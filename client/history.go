@@ -35,7 +35,7 @@ type AuditDetail struct {
 	Rule      *Rule     `json:"rule,omitempty"`
 	RuleSet   RuleSetID `json:"rule_set,omitempty"`
 	Block     *Block    `json:"block,omitempty"`
-	Expired   bool      `json:"expired,omitempty" doc:"The rule or block was removed because its time was up."`
+	Expired   bool      `json:"expired,omitempty" doc:"The rule, block or VM was ended because its time was up."`
 	VM        VMID      `json:"vm,omitempty"`
 	VMName    string    `json:"vm_name,omitempty"`
 	Address   string    `json:"address,omitempty"`

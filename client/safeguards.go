@@ -5,12 +5,13 @@ import (
 	"time"
 )
 
-// Safeguards are what a VM's owner asks for against the loss of its data. A field that is nil stays as it is.
+// Safeguards are what a VM's owner asks for against the loss of its data, and when it is to be deleted. A field that is nil stays as it is.
 type Safeguards struct {
 	SnapshotEverySeconds *int  `json:"snapshot_every_seconds,omitempty" doc:"Take a snapshot now, and then this often: from a minute to a year. Zero ends the schedule, and leaves its snapshots."`
 	SnapshotKeep         *int  `json:"snapshot_keep,omitempty" doc:"How many sound snapshots the schedule keeps, from 1 to 180. A new schedule keeps 24. Those taken by hand are never pruned."`
 	Protect              *bool `json:"protect,omitempty" doc:"Refuse to delete the VM or its tenant, and to reset, replace or discard its disk, until this is lifted."`
 	RecoverAfterSeconds  *int  `json:"recover_after_seconds,omitempty" doc:"Recover it from its newest sound snapshot once its host has been lost for this long, which gives up its latest writes. That needs a schedule. Zero, the default, means never."`
+	TTLSeconds           *int  `json:"ttl_seconds,omitempty" doc:"Delete the VM with its disk this long from now, in place of any earlier end. Zero, the default, means never. A protected VM cannot have one."`
 }
 
 // AutoRecoverAfter is the wait that the command line and Terraform call auto.

@@ -37,7 +37,7 @@ type VM struct {
 	Tenant          TenantID          `json:"tenant"`
 	Name            string            `json:"name,omitempty"`
 	State           VMState           `json:"state" doc:"What is seen."`
-	Stopped         bool              `json:"stopped,omitempty" doc:"What is wanted: it was last told to stop, whether or not it has, or it has crashed."`
+	Stopped         bool              `json:"stopped,omitempty" doc:"What is wanted: it was last told to stop, whether or not it has, or it has crashed or powered itself off."`
 	DiskLost        bool              `json:"disk_lost,omitempty" doc:"An operator has discarded its data. It is failed, and cannot start until its disk is restored, imported or reset."`
 	NotYetRun       bool              `json:"not_yet_run,omitempty" doc:"Its host has never reported it running, so its image may not have been fetched."`
 	LastReport      VMState           `json:"last_report,omitempty" doc:"With the state unknown: what it was last known to be, if its host is only unheard."`
@@ -72,6 +72,8 @@ type VM struct {
 
 	Protected           bool              `json:"protected,omitempty" doc:"It cannot be deleted, nor its disk be reset, replaced or discarded."`
 	Recovery            *Recovery         `json:"recovery,omitempty" doc:"Present for as long as it has the disk that a recovery gave it."`
+	Expires             time.Time         `json:"expires,omitzero" doc:"When it is deleted, unless it is given a new ttl first."`
+	ExpiryOnlyStops     bool              `json:"expiry_only_stops,omitempty" doc:"Its end is from a backup that the cluster was restored to, so it will only be stopped."`
 	SnapshotSchedule    *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 	RecoverAfterSeconds int               `json:"recover_after_seconds,omitempty" doc:"It recovers by itself once its host has been lost for this long."`
 	RecoveryDue         time.Time         `json:"recovery_due,omitzero" doc:"While its host is lost: when that wait ends. The schedule's problem says what else is in the way."`

@@ -131,7 +131,7 @@ groups:
         annotations:
           summary: "The API's certificate has expired, or soon will. Give a new one to `palisade api-certificate set`."
       - alert: PalisadeVMsCrashed
-        # A guest that powers itself off counts too, and its tenant may leave it so. Hence only a rise is raised.
+        # A tenant may leave a crashed VM as it is. Hence only a rise is raised.
         expr: >-
           max(palisade_vms_crashed and on (instance) palisade_is_leader == 1)
             - min_over_time(max(palisade_vms_crashed >= 0 and on (instance) palisade_is_leader == 1)[1h:]) > 0

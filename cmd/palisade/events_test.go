@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -84,4 +87,34 @@ func TestEventsGoOnFromBeforeABackupAndNotFromAfterIt(t *testing.T) {
 	if events[0].Version != kept || !strings.Contains(events[len(events)-1].Changes[0].Summary, "restore") {
 		t.Errorf("the events are %+v", events)
 	}
+}
+
+func TestTheManualsPythonRunsAndItsVMEndsAcrossAFailover(t *testing.T) {
+	r := newRig(t, 3, 2)
+	page, err := os.ReadFile("../../docs/events.md")
+	r.ok(err)
+	r.run("-t", "acme", "token", "create", "robot", "--save", r.path("robot.json"))
+	r.Controllers[0].Kill() // It is the first that the example tries.
+	example := exec.CommandContext(r.ctx, "python3", "-c", string(regexp.MustCompile("(?s)```python\n(.*?)```").FindSubmatch(page)[1]))
+	example.Env = append(os.Environ(), "PALISADE_CONFIG="+r.path("robot.json"))
+	if out, err := example.CombinedOutput(); err != nil || !strings.HasSuffix(string(out), "job is running\n") {
+		t.Fatalf("the example ends with %v:\n%s", err, out)
+	}
+	r.revive(r.Controllers[0])
+	r.run("status", "--wait", "1m")
+
+	r.refused("both protected", "", "-t", "acme", "vm", "update", "job", "--protect")
+	if shown := r.run("-t", "acme", "vm", "show", "job"); !strings.Contains(shown, "to be deleted") {
+		t.Errorf("vm show says:\n%s", shown)
+	}
+	began := r.createGroup("mark")
+	r.run("-t", "acme", "vm", "update", "job", "--ttl", "1s")
+	status, err := r.Client.Status(r.ctx)
+	r.ok(err)
+	r.Controllers[slices.IndexFunc(status.Controllers, func(c client.Controller) bool { return c.Leader })].Kill()
+	_, err = r.eventsUntil(began, func(e client.Event) bool {
+		return len(e.Changes) > 0 && e.Changes[0].Details[0].Action == "delete_vm" && e.Changes[0].Details[0].Expired
+	})
+	r.ok(err)
+	r.refused("there is no VM", "", "-t", "acme", "vm", "show", "job")
 }

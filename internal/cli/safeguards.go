@@ -47,12 +47,13 @@ func inWords(seconds int) string { return new(Lifetime(time.Duration(seconds) * 
 
 // safeguardFlags adds the flags, and returns the function that reads those which were given.
 func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
-	var every interval
+	var every, ttl interval
 	var wait recoveryWait
 	f := cmd.Flags()
 	f.Var(&every, "snapshot-every", "take a snapshot this often, such as 1h, or off")
 	keep := f.Int("keep", 0, "how many scheduled snapshots to keep (24 for a new schedule)")
 	f.Var(&wait, "recover", "once its host has been lost for this long, go on from its newest snapshot: auto for 10m, another time, or off")
+	f.Var(&ttl, "ttl", "delete it with its disk this long from now, such as 10m, or off")
 	protect := f.Bool("protect", false, "refuse to delete it, or to reset or replace its disk; --protect=false lifts that")
 	return func() (g client.Safeguards, _ error) {
 		if f.Changed("snapshot-every") {
@@ -64,6 +65,9 @@ func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
 		if f.Changed("recover") {
 			g.RecoverAfterSeconds = wait.seconds()
 		}
+		if f.Changed("ttl") {
+			g.TTLSeconds = ttl.seconds()
+		}
 		if f.Changed("protect") {
 			g.Protect = protect
 		}
@@ -74,6 +78,11 @@ func safeguardFlags(cmd *cobra.Command) func() (client.Safeguards, error) {
 func drawSafeguards(t Table, v *client.VM) {
 	if v.Protected {
 		t.Row("protected", "yes")
+	}
+	if v.ExpiryOnlyStops {
+		t.Row("to be stopped", v.Expires)
+	} else if !v.Expires.IsZero() {
+		t.Row("to be deleted", v.Expires)
 	}
 	if v.RecoverAfterSeconds != 0 {
 		t.Row("recovers", "by itself, once its host has been lost for "+inWords(v.RecoverAfterSeconds))

@@ -136,7 +136,7 @@ func vmUpdate() *cobra.Command {
 	var groups []string
 	var labels labels
 	var safeguards func() (client.Safeguards, error)
-	cmd := editCommand("update VM", "Change a VM's name, labels, groups, size or backups", func(s *Session, args []string) (_ []client.Edit, err error) {
+	cmd := editCommand("update VM", "Change a VM's name, labels, groups, size, backups or ttl", func(s *Session, args []string) (_ []client.Edit, err error) {
 		if patch.Safeguards, err = safeguards(); err != nil {
 			return nil, err
 		}
@@ -169,7 +169,7 @@ func vmUpdate() *cobra.Command {
 	f.StringVar(&spread.Group, "spread-group", "", `a spread group that its present host suits ("" for none)`)
 	f.StringVar((*string)(&spread.Over), "spread-over", "", spreadOverUsage)
 	safeguards = safeguardFlags(cmd)
-	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk", "zone", "spread-group", "snapshot-every", "keep", "protect", "recover")
+	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk", "zone", "spread-group", "snapshot-every", "keep", "protect", "recover", "ttl")
 	return cmd
 }
 

@@ -136,7 +136,7 @@ func (c *controller) expireLoop(ctx context.Context) {
 	}
 }
 
-// deadlineLoop has the leader end the rules and blocks whose time is up.
+// deadlineLoop has the leader end the rules, blocks and VMs whose time is up.
 // No scheduler admits these commands, so it keeps them to a few thousand tenants a second.
 func (c *controller) deadlineLoop(ctx context.Context) {
 	const pace = model.ExpiredAtOnce * time.Second / 2500

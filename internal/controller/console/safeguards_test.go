@@ -45,4 +45,9 @@ func TestATenantSavesProtectsAndRecoversItsVM(t *testing.T) {
 	b.finish("Unprotect", "Enforced")
 	v := apitest.Must(acme.VM(ctx, "db"))
 	want(t, "its safeguards", fmt.Sprint(v.SnapshotSchedule, v.RecoverAfterSeconds, v.Protected), "<nil> 0 false")
+
+	b.click("Time to live")
+	b.fill("ttl", "2h")
+	b.finish("Apply", "Enforced")
+	b.see(".facts", "deleted at")
 }

@@ -46,6 +46,8 @@ const (
 	Isolated
 	// BrokenOff is a snapshot that its guest has ended, with no fault of its host or the repository.
 	BrokenOff
+	// PoweredOff is a guest that is Crashed only in that nobody asked it to end. Its owner sees it as stopped.
+	PoweredOff
 )
 
 // Tenants read these, so they name no host.

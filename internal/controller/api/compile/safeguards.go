@@ -9,5 +9,5 @@ func compileSafeguards(g client.Safeguards) *change.SafeguardsPatch {
 	if g == (client.Safeguards{}) {
 		return nil
 	}
-	return &change.SafeguardsPatch{SnapshotEvery: g.SnapshotEverySeconds, Keep: g.SnapshotKeep, Protected: g.Protect, RecoverAfter: g.RecoverAfterSeconds}
+	return &change.SafeguardsPatch{SnapshotEvery: g.SnapshotEverySeconds, Keep: g.SnapshotKeep, Protected: g.Protect, RecoverAfter: g.RecoverAfterSeconds, Life: g.TTLSeconds}
 }

@@ -234,6 +234,8 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 		ETag                string
 		Protected           bool
 		Recovery            *client.Recovery
+		Expires             time.Time
+		ExpiryOnlyStops     bool
 		SnapshotSchedule    *client.SnapshotSchedule
 		RecoverAfterSeconds int
 		RecoveryDue         time.Time
@@ -446,6 +448,16 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 		} else {
 			b = e.appendRecovery(b, &(*v.Recovery))
 		}
+		b = append(b, ',')
+	}
+	if !v.Expires.IsZero() {
+		b = append(b, `"expires":`...)
+		b = append(v.Expires.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if v.ExpiryOnlyStops {
+		b = append(b, `"expiry_only_stops":`...)
+		b = strconv.AppendBool(b, bool(v.ExpiryOnlyStops))
 		b = append(b, ',')
 	}
 	if v.SnapshotSchedule != nil {

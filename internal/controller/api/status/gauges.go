@@ -137,13 +137,15 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 	flag("witnesses_answer", "Whether enough witnesses are in touch for a dead host to be waited out.", len(overview.SilentWitnesses) == 0)
 
 	var counts model.Counts
-	g.Backend.Peek(func(st *store.View) { counts = st.Counts() })
+	var overdue time.Duration
+	g.Backend.Peek(func(st *store.View) { counts, overdue = st.Counts(), st.VMsOverdue(g.Now()) })
 	gauge("hosts_slow", "Hosts that have been late with changes for over a minute, and get no new VM.", float64(counts.SlowHosts), nil)
 	gauge("tenants", "Tenants.", float64(counts.Tenants), nil)
 	gauge("vms", "VMs.", float64(counts.VMs), nil)
 	gauge("vms_at_flow_limit", "VMs for which a new flow was refused within the last minute, for want of room.", float64(counts.VMsAtFlowLimit), nil)
-	gauge("vms_crashed", "VMs that have crashed or powered themselves off, and that nobody has started or stopped since.", float64(counts.VMsCrashed), nil)
+	gauge("vms_crashed", "VMs that have crashed, and that nobody has started or stopped since.", float64(counts.VMsCrashed), nil)
 	gauge("vms_failed", "VMs that are to run, and that their hosts cannot start.", float64(counts.VMsFailed), nil)
+	gauge("vm_expiry_overdue_seconds", "How long ago the most overdue VM was to end, of those that no operator holds.", overdue.Seconds(), nil)
 	gauge("rules", "Rules.", float64(counts.Rules), nil)
 	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})

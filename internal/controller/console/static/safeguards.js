@@ -25,6 +25,17 @@ export const setBackups = defineAction("set-backups", {
   request: (vm, { every = 0, keep, wait = 0 }) => update(vm, { snapshot_every_seconds: every, snapshot_keep: every ? keep : undefined, recover_after_seconds: wait }),
 });
 
+export const setLife = defineAction("set-ttl", {
+  label: "Time to live",
+  verb: "Apply",
+  allowed: (vm) => mayEditVM(vm) && !vm.protected,
+  load: readVM,
+  title: (vm) => `Time to live of ${vm.name}`,
+  about: () => "When the time is up, the VM is deleted with its disk. This replaces any time that it has.",
+  fields: () => [text("ttl", "Delete it in", { placeholder: "never, or such as 10m", parse: positive(parseSeconds) })],
+  request: (vm, { ttl = 0 }) => update(vm, { ttl_seconds: ttl }),
+});
+
 const protection = (label, protect, about) => defineAction(protect ? "protect-vm" : "unprotect-vm", {
   label,
   slot: "protection",
@@ -58,6 +69,7 @@ const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) =>
 export const safeguardFacts = [
   { title: "Recovers", cell: ({ recover_after_seconds: wait, recovery_due: due }) => wait && [`by itself after ${exactTime(wait)} `, due && badge(`due ${moment(due)}`, "warn")] },
   { title: "Recovered", cell: ({ recovery }) => recovery && [`to ${moment(recovery.to)} `, recovery.pending && badge("under way", "warn")] },
+  { title: "Ends", cell: (vm) => vm.expires && badge(`${vm.expiry_only_stops ? "stopped" : "deleted"} at ${moment(vm.expires)}`, "warn") },
   { title: "Protection", cell: (vm) => vm.protected && badge("protected", "good") },
   { title: "Snapshots", cell: (vm) => vm.snapshot_schedule && scheduleCell(vm.snapshot_schedule) },
 ];

@@ -5,7 +5,7 @@ import { getOrRecall, historyTable, whileThere } from "./history.js";
 import { live, liveWhileRunning, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
 import { quarantineBadge, quarantines, quarantineVM } from "./quarantine.js";
 import { mayEditVM } from "./rights.js";
-import { protectVM, recoverVM, safeguardFacts, setBackups, unprotectVM } from "./safeguards.js";
+import { protectVM, recoverVM, safeguardFacts, setBackups, setLife, unprotectVM } from "./safeguards.js";
 import { hasDisk, snapshotsCard, takeSnapshot } from "./snapshots.js";
 import { splitLabels } from "./units.js";
 import { blankDisk, createVM, deleteVM, rebootVM, resizeVM, setVMGroups, startVM, stopVM } from "./vm-actions.js";
@@ -49,7 +49,7 @@ export function vmView(tenant, name, operator) {
     const facts = [...vmColumns(operator).slice(1), diskFact, ...safeguardFacts].map(({ title, cell }) => [el("dt", {}, title), el("dd", {}, cell(vm))]);
     return card([`VM ${vm.name} `, muted(vm.id)],
       buttons(mayEditVM(vm) && el("a", { class: "button", href: `#${route}/console` }, "Console"),
-        [startVM, recoverVM, blankDisk, stopVM, rebootVM, resizeVM, setVMGroups, takeSnapshot, setBackups, protectVM, unprotectVM, quarantineVM, deleteVM].map((button) => button(vm))),
+        [startVM, recoverVM, blankDisk, stopVM, rebootVM, resizeVM, setVMGroups, takeSnapshot, setBackups, setLife, protectVM, unprotectVM, quarantineVM, deleteVM].map((button) => button(vm))),
       el("dl", { class: "facts" }, facts.filter(([, value]) => value.textContent)),
       quarantines(vm.quarantines));
   };

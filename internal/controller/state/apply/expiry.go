@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// Expire ends rules or blocks whose time the leader has seen run out. For each tenant it is a change like any other.
+// Expire ends rules, blocks or VMs whose time the leader has seen run out. For each tenant it is a change like any other.
 type Expire struct {
 	// RulesUntil, unless zero, ends the rules that expire by then, in Groups.
 	RulesUntil model.Time     `cbor:"1,keyasint,omitempty"`
@@ -17,6 +17,9 @@ type Expire struct {
 	Groups     []id.Group     `cbor:"3,keyasint,omitempty"`
 	// Committed is a version up to which blocks begin their lives, if no confirmation has begun them yet.
 	Committed id.Version `cbor:"1080,keyasint,omitempty"`
+	// VMs end unless they have been given a time after VMsUntil since.
+	VMs      []id.VM    `cbor:"1380,keyasint,omitempty"`
+	VMsUntil model.Time `cbor:"1381,keyasint,omitempty"`
 }
 
 // ExpiredBlock is ignored if the block has been given another end since.
@@ -58,6 +61,11 @@ func (w *write) expire(c *Expire) {
 			ed.SetBlocksOf(x.Key.Flows, slices.DeleteFunc(ed.BlocksOf(x.Key.Flows), func(b *model.Block) bool { return b.BlockKey == x.Key && b.Timed == x.Timed }))
 		}
 	}
+	for _, due := range c.VMs {
+		if owner := w.OwnerOfVM(due); w.MayEndVMs(owner) {
+			editors.of(w, owner).EndVM(due, c.VMsUntil)
+		}
+	}
 	editors.store(w)
 	for i := range w.result.Records {
 		w.result.Records[i].Expired = true
@@ -71,6 +79,7 @@ func (w *write) storeExpiry(ed *change.Editor) {
 	ops := e.Of(ed.Tenant.ID)
 	ed.WithholdRules(ops)
 	w.store(ed.Draft, e)
+	w.storeAsks(ed.Draft)
 	if len(*ops) == 0 {
 		w.follow(ed.Tenant.ID)
 	}

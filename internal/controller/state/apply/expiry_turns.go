@@ -13,11 +13,12 @@ const (
 	// expiryWork is how much one command takes on. Its last group may go beyond that.
 	expiryWork      = 4000
 	blockExpiryWork = 2
+	vmExpiryWork    = 20
 	// leastExpiryWork is what a group counts for, and a tenant's turn, however little of it ends.
 	leastExpiryWork = expiryWork / model.ExpiredAtOnce
 )
 
-// ExpiryTurns shares the commands that end rules and blocks evenly between the tenants that have any due. The zero value is ready.
+// ExpiryTurns shares the commands that end rules, blocks and VMs evenly between the tenants that have any due. The zero value is ready.
 type ExpiryTurns struct {
 	last id.Tenant
 }
@@ -33,13 +34,16 @@ func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
 		if took == 0 {
 			took = c.addGroups(s, x.last, now, share)
 		}
+		if took == 0 {
+			took = c.addVMs(s, x.last, now, share)
+		}
 		if took > 0 {
 			work += max(took, leastExpiryWork)
 		}
 	}
 	if s.OwesLives() {
 		c.Committed = s.Ledger().Version()
-	} else if c.Blocks == nil && c.Groups == nil {
+	} else if c.Blocks == nil && c.Groups == nil && c.VMs == nil {
 		return nil
 	}
 	return c
@@ -69,6 +73,19 @@ func (c *Expire) addGroups(s *store.View, t id.Tenant, now model.Time, share int
 		g := s.FindGroup(due.Group)
 		c.Groups, c.RulesUntil = append(c.Groups, g.ID), now
 		work += max(min(len(g.Rules), len(g.Ends))+g.Bulk(), leastExpiryWork)
+	}
+	return work
+}
+
+func (c *Expire) addVMs(s *store.View, t id.Tenant, now model.Time, share int) (work int) {
+	if !s.MayEndVMs(t) {
+		return 0
+	}
+	for at, due := range s.VMAgenda().Of(t) {
+		if at > now || work >= share {
+			break
+		}
+		c.VMs, c.VMsUntil, work = append(c.VMs, id.VM(due)), now, work+vmExpiryWork
 	}
 	return work
 }

@@ -123,7 +123,7 @@ func (w *write) review(target id.VM) {
 	} else {
 		status, _ := w.PowerStatus(v)
 		nearlyPaid = v.Obeyed() && !w.DiskGrows(v)
-		paid = nearlyPaid && (status == model.StatusRunning || status == model.StatusStopped || (status == model.StatusCrashed || status == model.StatusFailed) && w.RolledOut(v.Tenant, v.Placed))
+		paid = nearlyPaid && (status == model.StatusRunning || status == model.StatusStopped && v.Reported != vm.Crashed || (v.Reported == vm.Crashed || status == model.StatusFailed) && w.RolledOut(v.Tenant, v.Placed))
 		if nearlyPaid && !v.Second.Former {
 			awaits = v.Placed
 		}
@@ -136,7 +136,7 @@ func (w *write) review(target id.VM) {
 			w.announceLater(v)
 		}
 		w.endDebt(target, w.isOfPower(target), func(a model.Ask) *model.Failure {
-			if v != nil && v.Reported == vm.Crashed && !a.Off {
+			if v != nil && v.HasCrashed() && !a.Off {
 				return &model.Failure{VM: target, Why: w.ReportedTrouble(v)}
 			}
 			return nil

@@ -1946,6 +1946,8 @@ func appendPackedExpire(b []byte, x *Expire) []byte {
 	has1 |= pack.Bit(len(x.Blocks) > 0, 1)
 	has1 |= pack.Bit(len(x.Groups) > 0, 2)
 	has1 |= pack.Bit(x.Committed != 0, 3)
+	has1 |= pack.Bit(len(x.VMs) > 0, 4)
+	has1 |= pack.Bit(x.VMsUntil != 0, 5)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.RulesUntil))
@@ -1967,11 +1969,22 @@ func appendPackedExpire(b []byte, x *Expire) []byte {
 	if has1&(1<<3) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Committed))
 	}
+	if has1&(1<<4) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.VMs)))
+		for i4 := range x.VMs {
+			b = append(b, make([]byte, 8)...)
+			item, raw := &x.VMs[i4], (*[8]byte)(b[len(b)-8:])
+			binary.LittleEndian.PutUint64(raw[0:], uint64((*item)))
+		}
+	}
+	if has1&(1<<5) != 0 {
+		b = pack.AppendNumber(b, uint64(x.VMsUntil))
+	}
 	return b
 }
 
 func readPackedExpire(r *pack.Reader, x *Expire) {
-	has1 := r.Mask(4)
+	has1 := r.Mask(6)
 	if has1&(1<<0) != 0 {
 		x.RulesUntil = model.Time(r.Number())
 	}
@@ -1991,6 +2004,17 @@ func readPackedExpire(r *pack.Reader, x *Expire) {
 	}
 	if has1&(1<<3) != 0 {
 		x.Committed = id.Version(r.Number())
+	}
+	if has1&(1<<4) != 0 {
+		x.VMs = make([]id.VM, r.Count(8))
+		all6 := r.Take(8 * len(x.VMs))
+		for i5 := range x.VMs {
+			item, raw := &x.VMs[i5], (*[8]byte)(all6[8*i5:])
+			(*item) = id.VM(binary.LittleEndian.Uint64(raw[0:]))
+		}
+	}
+	if has1&(1<<5) != 0 {
+		x.VMsUntil = model.Time(r.Number())
 	}
 }
 
@@ -5325,6 +5349,7 @@ func appendPackedChangeSafeguardsPatch(b []byte, x *change.SafeguardsPatch) []by
 	has1 |= pack.Bit(x.Keep != nil, 1)
 	has1 |= pack.Bit(x.Protected != nil, 2)
 	has1 |= pack.Bit(x.RecoverAfter != nil, 3)
+	has1 |= pack.Bit(x.Life != nil, 4)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.SnapshotEvery)))
@@ -5338,11 +5363,14 @@ func appendPackedChangeSafeguardsPatch(b []byte, x *change.SafeguardsPatch) []by
 	if has1&(1<<3) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.RecoverAfter)))
 	}
+	if has1&(1<<4) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.Life)))
+	}
 	return b
 }
 
 func readPackedChangeSafeguardsPatch(r *pack.Reader, x *change.SafeguardsPatch) {
-	has1 := r.Mask(4)
+	has1 := r.Mask(5)
 	if has1&(1<<0) != 0 {
 		x.SnapshotEvery = new(int)
 		(*x.SnapshotEvery) = int(r.Number())
@@ -5358,6 +5386,10 @@ func readPackedChangeSafeguardsPatch(r *pack.Reader, x *change.SafeguardsPatch) 
 	if has1&(1<<3) != 0 {
 		x.RecoverAfter = new(int)
 		(*x.RecoverAfter) = int(r.Number())
+	}
+	if has1&(1<<4) != 0 {
+		x.Life = new(int)
+		(*x.Life) = int(r.Number())
 	}
 }
 
@@ -5889,6 +5921,8 @@ var (
 		Blocks     []ExpiredBlock
 		Groups     []id.Group
 		Committed  id.Version
+		VMs        []id.VM
+		VMsUntil   model.Time
 	}(Expire{})
 	_ = struct {
 		_      struct{}
@@ -6229,8 +6263,9 @@ var (
 		Keep          *int
 		Protected     *bool
 		RecoverAfter  *int
+		Life          *int
 	}(change.SafeguardsPatch{})
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xbfb2a83d
+const PackedLayout = 0xcf713907

@@ -15,6 +15,8 @@ type SafeguardsPatch struct {
 	Keep          *int  `cbor:"2,keyasint,omitzero"`
 	Protected     *bool `cbor:"3,keyasint,omitzero"`
 	RecoverAfter  *int  `cbor:"4,keyasint,omitzero"`
+	// Life gives the VM an end, or with zero takes that away.
+	Life *int `cbor:"1380,keyasint,omitzero"`
 }
 
 // isZeroOrWithin takes seconds.
@@ -29,6 +31,8 @@ func (p *SafeguardsPatch) check() *model.Error {
 		return model.Refuse(model.CodeInvalid, "snapshot_every_seconds", "the time between snapshots must be from a minute to a year")
 	case !isZeroOrWithin(p.RecoverAfter, model.ShortestSnapshotInterval, model.LongestSnapshotInterval):
 		return model.Refuse(model.CodeInvalid, "recover_after_seconds", "the wait before a recovery must be from a minute to a year")
+	case !isZeroOrWithin(p.Life, time.Second, model.MaxLife):
+		return model.Refuse(model.CodeInvalid, "ttl_seconds", "a ttl is from 1 second to %d days, or zero for none", model.MaxLife/(24*time.Hour))
 	case p.Keep != nil && (*p.Keep < 1 || *p.Keep > model.MaxKeep):
 		return model.Refuse(model.CodeInvalid, "snapshot_keep", "a schedule keeps from 1 to %d snapshots", model.MaxKeep)
 	}
@@ -71,7 +75,12 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 		return store.InTransfer(v)
 	}
 	v.Safeguards = g
-	return nil
+	if p.Life != nil {
+		if err := ed.setLife(v, *p.Life); err != nil {
+			return err
+		}
+	}
+	return checkLife(v)
 }
 
 func (ed *Editor) checkMaySchedule(v *model.VM) *model.Error {

@@ -487,6 +487,8 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(x.LimitsMark != "", 45)
 	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected) || x.Safeguards.RecoverAfter != 0, 46)
 	has1 |= pack.Bit(x.Recovering != 0, 47)
+	has1 |= pack.Bit(x.Expires != 0, 48)
+	has1 |= pack.Bit(bool(x.ExpiryDoubted), 49)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -615,11 +617,14 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	if has1&(1<<47) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Recovering))
 	}
+	if has1&(1<<48) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Expires))
+	}
 	return b
 }
 
 func readPackedVM(r *pack.Reader, x *VM) {
-	has1 := r.Mask(48)
+	has1 := r.Mask(50)
 	if has1&(1<<0) != 0 {
 		x.ID = id.VM(r.Number())
 	}
@@ -763,6 +768,10 @@ func readPackedVM(r *pack.Reader, x *VM) {
 	if has1&(1<<47) != 0 {
 		x.Recovering = id.Snapshot(r.Number())
 	}
+	if has1&(1<<48) != 0 {
+		x.Expires = Time(r.Number())
+	}
+	x.ExpiryDoubted = has1&(1<<49) != 0
 }
 
 func appendPackedSize(b []byte, x *Size) []byte {
@@ -1700,6 +1709,7 @@ var (
 		Pinned          bool
 		HasRun          bool
 		Restored        bool
+		ExpiryDoubted   bool
 		Held            Size
 		Placed          id.Version
 		Zone            string
@@ -1717,6 +1727,7 @@ var (
 		Snapshot        id.Snapshot
 		DiskMiB         int
 		Serial          uint64
+		Expires         Time
 		Limits          vm.Limits
 		LimitsMark      string
 		Rescue          *Rescue
@@ -1867,4 +1878,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xc2811cf5
+const PackedLayout = 0xd5c5673c

@@ -7,7 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// What is wanted of a VM is its Stopped and its Boot. What is seen comes from Seen, and never changes what is wanted but for a logged crash.
+// What is wanted of a VM is its Stopped and its Boot. What is seen comes from Seen, and never changes what is wanted but for a guest that has ended by itself.
 
 // Status is how a VM is doing, as its owner sees it.
 type Status string
@@ -48,6 +48,9 @@ func (v *VM) DescribeIgnored() string {
 func (v *VM) IsOff() bool {
 	return v.Reported == vm.Stopped || v.Reported == vm.Failed || v.Reported == vm.Crashed
 }
+
+// HasCrashed leaves out a guest that has powered itself off, though that too has ended without being asked to.
+func (v *VM) HasCrashed() bool { return v.Reported == vm.Crashed && !v.Signs.Has(vm.PoweredOff) }
 
 // MayRun reports whether its host's last word was that a guest runs, though that may since have been told to stop.
 func (v *VM) MayRun() bool { return v.HasRun && !v.LastOff }

@@ -42,6 +42,8 @@ type VM struct {
 	HasRun  bool `cbor:"18,keyasint,omitempty"` // on Host, with its present disk if it has one
 	// Restored says that Boot has not changed since a restore.
 	Restored bool `cbor:"72,keyasint,omitempty"`
+	// ExpiryDoubted says that Expires is from a backup, and may have been put off since.
+	ExpiryDoubted bool `cbor:"1381,keyasint,omitempty"`
 	// Held is the size of a guest that may still run from before the VM was resized. See taken.
 	Held Size `cbor:"63,keyasint,omitzero"`
 	// Placed is the version that put it on Host. Its network opens when that is enforced, unless it was moved live.
@@ -70,6 +72,9 @@ type VM struct {
 	DiskMiB int `cbor:"76,keyasint,omitempty"`
 	// Serial is that of its Instance, and is the id of its Disk if it has one. It is random, so that no other history of the log repeats it.
 	Serial uint64 `cbor:"70,keyasint,omitempty"`
+
+	// Expires, unless zero, is when it is deleted.
+	Expires Time `cbor:"1380,keyasint,omitempty"`
 
 	// Limits are those that the operator has given it. See LimitsOf.
 	Limits vm.Limits `cbor:"520,keyasint,omitzero"`
@@ -124,5 +129,5 @@ func (h *Host) Open() bool {
 }
 
 func (v *VM) IsDown() bool {
-	return v.Reported == vm.Crashed || v.Reported == vm.Failed && (v.Stopped || !v.Halted())
+	return v.HasCrashed() || v.Reported == vm.Failed && (v.Stopped || !v.Halted())
 }

@@ -55,8 +55,8 @@ func (s *View) BlockAgendas() [2]*Agenda[*model.Block] {
 	return [...]*Agenda[*model.Block]{&s.blockAgenda, &s.datedBlocks}
 }
 
-// TenantsDue lists, by id, those that have a rule or a block whose end has come.
+// TenantsDue lists, by id, those that have a rule, a block or a VM whose end has come.
 func (s *View) TenantsDue(now model.Time) []id.Tenant {
 	date := model.Time(s.Calendar().Until(now))
-	return model.SortedSet(slices.Concat(s.groupAgenda.TenantsDue(now), s.blockAgenda.TenantsDue(now), s.datedBlocks.TenantsDue(date)))
+	return model.SortedSet(slices.Concat(s.groupAgenda.TenantsDue(now), s.blockAgenda.TenantsDue(now), s.datedBlocks.TenantsDue(date), s.vmAgenda.TenantsDue(now)))
 }

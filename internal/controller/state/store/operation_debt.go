@@ -76,7 +76,7 @@ func (s *View) trouble(target id.VM, asked id.Version) string {
 
 // ReportedTrouble words a report that the VM has not done as it was asked.
 func (s *View) ReportedTrouble(v *model.VM) string {
-	if v.Reported == 0 || v.Obeyed() && v.Reported != vm.Crashed || v.Halted() && v.Reported == vm.Stopped {
+	if v.Reported == 0 || v.Obeyed() && !v.HasCrashed() || v.Halted() && v.Reported == vm.Stopped {
 		return ""
 	}
 	status, reason := s.PowerStatus(v)

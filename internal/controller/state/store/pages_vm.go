@@ -155,6 +155,7 @@ var vmIndexes = [...]func(s *Txn, v, was, now *model.VM){
 		s.readdress(v, was.Addr, now.Addr)
 		s.readdress(v, was.Floating, now.Floating)
 		s.indexSpread(was, now)
+		s.indexLife(v, was, now)
 	},
 	func(s *Txn, v, was, now *model.VM) {
 		s.indexTroubles(was, now)

@@ -34,8 +34,10 @@ func (s *View) Status(v *model.VM) (status model.Status, reason string) {
 // PowerStatus is Status as far as the VM's host and network decide that. Writes wait for nothing else.
 func (s *View) PowerStatus(v *model.VM) (status model.Status, reason string) {
 	switch {
-	case v.Reported == vm.Crashed:
+	case v.HasCrashed():
 		return model.StatusCrashed, v.Reason
+	case v.Reported == vm.Crashed:
+		return model.StatusStopped, v.Reason
 	case v.Stopped && v.Reported == vm.Failed: // it is off, and could not be started
 		return model.StatusFailed, v.Reason
 	case v.Stopped && v.Obeyed() && !s.RolledOut(v.Tenant, v.Placed): // the report is its new host's, and a former one may still run it
@@ -92,7 +94,7 @@ func NotOff(v *model.VM, deed string) *model.Error {
 	return model.Refuse(model.CodeConflict, "vm", "VM %s must be stopped before its disk is %s", v.Name, deed)
 }
 
-// OffByCrash reports whether it is to be off only because it crashed.
+// OffByCrash reports whether it is to be off only because it crashed, or powered itself off.
 func (s *View) OffByCrash(v *model.VM) bool {
 	return v.Reported == vm.Crashed
 }

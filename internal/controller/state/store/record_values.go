@@ -44,6 +44,9 @@ func (s *View) addVMValues(out model.Values, v *model.VM) {
 	out.Text("disk_transfer", v.Transfer.String())
 	v.Rescue.AddValues(out)
 	v.Safeguards.AddValues(out)
+	if v.Expires != 0 {
+		out["expires"] = s.Calendar().Date(v.Expires).String()
+	}
 	out.Limits(v.Limits)
 	out.Text("limits_mark", v.LimitsMark)
 	out.Flag(model.ValuePinned, v.Pinned)
@@ -84,7 +87,10 @@ func (s *View) ChangedVMValues(was, now *model.VM) []model.Value {
 	s.addVMValues(values, now)
 	values.Flag(model.ValueForce, now.Force && now.Boot != was.Boot)
 	if now.Stopped && !was.Stopped && s.OffByCrash(now) {
-		values[model.ValueCrash] = strings.TrimSuffix("it crashed: "+now.Reason, ": ")
+		values[model.ValueCrash] = now.Reason
+		if now.HasCrashed() {
+			values[model.ValueCrash] = strings.TrimSuffix("it crashed: "+now.Reason, ": ")
+		}
 	}
 	return ChangedValues(before, values)
 }

@@ -59,7 +59,7 @@ type troubles struct {
 func (s *Txn) indexTroubles(was, now *model.VM) {
 	t := &s.troubles
 	t.atFlowLimit += model.CountTrue(now.Signs.Has(vm.AtFlowLimit)) - model.CountTrue(was.Signs.Has(vm.AtFlowLimit))
-	t.crashed += model.CountTrue(now.Reported == vm.Crashed) - model.CountTrue(was.Reported == vm.Crashed)
+	t.crashed += model.CountTrue(now.HasCrashed()) - model.CountTrue(was.HasCrashed())
 	s.own(&t.down, &t.downCount, newKey().vm(max(was.ID, now.ID)), now.Tenant, was.IsDown(), now.IsDown())
 }
 

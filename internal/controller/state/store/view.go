@@ -81,6 +81,7 @@ type tenancy struct {
 	expiringGroups cow.Set[ExpiringGroup]
 	blocksBySet    cow.Set[blockInSet]
 	groupAgenda    Agenda[ExpiringGroup]
+	vmAgenda       Agenda[ExpiringVM]
 	// blockAgenda has the blocks that end at a time, and DatedBlocks has those that end at a date, by that date.
 	blockAgenda, datedBlocks Agenda[*model.Block]
 	owingBlocks              cow.Set[owingBlock]

@@ -264,10 +264,23 @@ func TestGuestsOfTwoTenantsOnTwoHosts(t *testing.T) {
 		return os.IsNotExist(err), folder
 	})
 
-	t.Log("a guest that crashes shows as such")
+	t.Log("a guest that crashes shows as such, and one that powers itself off as stopped")
+	job := c.create("blue", "job", "host-2", "poweroff -f")
 	doomed := c.create("blue", "doomed", "host-1", "echo c >/proc/sysrq-trigger")
 	eventually(t, func() (bool, any) {
 		v := doomed.show()
 		return v.State == client.VMCrashed && strings.Contains(v.Reason, "kernel panicked"), v
+	})
+	eventually(t, func() (bool, any) {
+		v := job.show()
+		return v.State == client.VMStopped && v.Stopped && v.Reason == endings[stateShutdown], v
+	})
+
+	t.Log("a guest goes with its disk once its time is up")
+	folder = filepath.Join(c.Hosts[1].Dir, "qemu", "guests", string(server.show().ID))
+	c.run("", "-t red vm update server --ttl 1s")
+	eventually(t, func() (bool, any) {
+		_, err := os.Stat(folder)
+		return os.IsNotExist(err), folder
 	})
 }

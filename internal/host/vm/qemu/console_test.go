@@ -190,7 +190,7 @@ func (g clusterGuest) goesThroughRescue(s *screen) *screen {
 
 	t.Log("a reboot from within does not start the rescue system beside the own disk")
 	s.enter("reboot -f", "VM db is off")
-	g.awaitState(client.VMCrashed)
+	g.awaitState(client.VMStopped)
 	g.refuses("-t red vm restore db mended", "is in rescue")
 
 	t.Log("a cold move takes the rescue along")

@@ -203,6 +203,9 @@ func (g *guest) status() vm.Status {
 			status.Mark(sign)
 		}
 	}
+	if r.Phase == vm.Crashed && (r.Reason == endings[stateShutdown] || r.Reason == reasonRescueEnded) {
+		status.Signs = vm.PoweredOff
+	}
 	return status
 }
 

@@ -193,9 +193,12 @@ func TestAGuestsLife(t *testing.T) {
 
 func TestAGuestThatEndsShowsWhy(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
-	for i, c := range []struct{ script, reason string }{
-		{"echo c >/proc/sysrq-trigger", "the guest's kernel panicked"},
-		{"poweroff -f", "the guest powered itself off"},
+	for i, c := range []struct {
+		script, reason string
+		signs          vm.Signs
+	}{
+		{"echo c >/proc/sysrq-trigger", "the guest's kernel panicked", 0},
+		{"poweroff -f", "the guest powered itself off", vm.PoweredOff},
 	} {
 		spec := specOf(0x21+id.VM(i), image, "sleep 1; "+c.script)
 		must(t, h.Start(t.Context(), spec))
@@ -208,7 +211,7 @@ func TestAGuestThatEndsShowsWhy(t *testing.T) {
 				return status != "running", err
 			})
 		})
-		h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: c.reason})
+		h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: c.reason, Signs: c.signs})
 	}
 }
 

@@ -168,7 +168,7 @@ func TestAHostsShutdownStopsItsGuestsFirst(t *testing.T) {
 			must(t, Resume(h.cfg.Dir))
 			spec.UserData = "poweroff -f"
 			must(t, h.Start(t.Context(), spec))
-			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: endings["shutdown"]})
+			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: endings["shutdown"], Signs: vm.PoweredOff})
 		})
 	}
 }

@@ -1,0 +1,13 @@
+package model
+
+import "slices"
+
+func ByOperator(q Quarantine) bool { return q.ByOperator }
+
+// Due is when the log is to end the VM, or zero. One that an operator has put in quarantine may be evidence, and waits.
+func (v *VM) Due() Time {
+	if v.Expires == 0 || slices.ContainsFunc(v.Quarantines, ByOperator) {
+		return 0
+	}
+	return v.Expires
+}

@@ -1,0 +1,41 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// ExpiringVM is an entry of the agenda of VMs that have a ttl.
+type ExpiringVM id.VM
+
+func (a ExpiringVM) Before(b ExpiringVM) bool { return a < b }
+
+// VMAgenda leaves out the VMs that an operator has put in quarantine.
+func (s *View) VMAgenda() *Agenda[ExpiringVM] { return &s.vmAgenda }
+
+func (s *Txn) indexLife(v, was, now *model.VM) {
+	if before, after := was.Due(), now.Due(); before != after {
+		s.vmAgenda.file(s.gen, Dated[ExpiringVM]{v.Tenant, before, ExpiringVM(v.ID)}, false)
+		s.vmAgenda.file(s.gen, Dated[ExpiringVM]{v.Tenant, after, ExpiringVM(v.ID)}, true)
+	}
+}
+
+// MayEndVMs reports whether a tenant's VMs end when their time is up. While an operator has cut it off, they may be evidence,
+// and after a restore, the tenant has had no chance to extend them.
+func (s *View) MayEndVMs(owner id.Tenant) bool {
+	t := s.TenantEntry(owner)
+	return t != nil && !s.ledger.Held() && !slices.ContainsFunc(t.Quarantines, model.ByOperator)
+}
+
+// VMsOverdue is how late the log is with the VMs that it may end.
+func (s *View) VMsOverdue(now model.Time) time.Duration {
+	for _, t := range s.vmAgenda.TenantsDue(now) {
+		if s.MayEndVMs(t) {
+			return time.Duration(now-s.vmAgenda.Next(t)) * time.Millisecond
+		}
+	}
+	return 0
+}

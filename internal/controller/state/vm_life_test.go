@@ -1,0 +1,106 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func patchVM(name string, p change.SafeguardsPatch) change.Edit {
+	return change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{Name: name}, Safeguards: &p}}
+}
+
+func ttl(name string, seconds int) change.Edit {
+	return patchVM(name, change.SafeguardsPatch{Life: &seconds})
+}
+
+// dueAfter lets time pass, and returns what the leader would then log.
+func (f *fixture) dueAfter(d time.Duration) *apply.Expire {
+	f.now, f.Live = f.now.Add(d), reload(f.t, f.Live)
+	return new(apply.ExpiryTurns).Next(f.View, f.now)
+}
+
+func (f *fixture) expireAfter(d time.Duration) {
+	for c := f.dueAfter(d); c != nil; c = f.dueAfter(0) {
+		f.must(apply.Command{Expire: c})
+	}
+}
+
+func TestAVMIsDeletedOnTimeUnlessTheLogHasAnExtensionFirst(t *testing.T) {
+	f := newFixture(t, 2, "10.0.0.0/24")
+	f.change(createVM("job"), createVM("longer"), createVM("kept"), ttl("job", 60), ttl("longer", 60), ttl("kept", 60))
+	equal(t, "what is due early", f.dueAfter(59*time.Second), nil)
+	planned := f.dueAfter(time.Second)
+	f.change(ttl("longer", 60), ttl("kept", 0))
+	entry := f.must(apply.Command{Expire: planned}).Records[0]
+	equal(t, "the entry", entry.Expired && len(entry.VMs) == 1 && entry.VMs[0].Before.Name == "job" && entry.VMs[0].After == nil, true)
+	equal(t, "VMs", f.VMCount(), 2)
+	f.expireAfter(time.Hour)
+	equal(t, "only one is left", f.VMCount() == 1 && f.vm("kept") != nil, true)
+	checkIndexes(t, f.Live)
+	f.refused(f.edits(ttl("kept", -1)), model.CodeInvalid, "a ttl is from 1 second")
+}
+
+func TestAVMCannotBeProtectedAndHaveATTL(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.change(createVM("db"), protect("db", true))
+	f.refused(f.edits(ttl("db", 60)), model.CodeProtected, "both")
+	f.change(patchVM("db", change.SafeguardsPatch{Protected: new(false), Life: new(60)}))
+	f.refused(f.edits(protect("db", true)), model.CodeProtected, "both")
+	planned := f.dueAfter(time.Hour)
+	f.change(patchVM("db", change.SafeguardsPatch{Protected: new(true), Life: new(0)}))
+	f.must(apply.Command{Expire: planned})
+	equal(t, "VMs", f.VMCount(), 1)
+}
+
+func TestAVMThatAnOperatorHasCutOffOutlastsItsTTL(t *testing.T) {
+	for _, target := range []*model.VMRef{nil, {Name: "job"}} {
+		f := newFixture(t, 1, "10.0.0.0/24")
+		f.change(createVM("job"), ttl("job", 60))
+		planned := f.dueAfter(time.Hour)
+		f.change(change.Edit{Cut: &change.Cut{VM: target}})
+		f.must(apply.Command{Expire: planned})
+		f.expireAfter(time.Hour)
+		equal(t, "VMs in quarantine", f.VMCount(), 1)
+		equal(t, "overdue", f.VMsOverdue(f.now), 0)
+		f.change(change.Edit{Lift: &change.Lift{VM: target}})
+		equal(t, "overdue", f.VMsOverdue(f.now).Truncate(time.Minute), 119*time.Minute)
+		f.expireAfter(0)
+		equal(t, "VMs afterwards", f.VMCount(), 0)
+	}
+}
+
+func TestATTLFromABackupOnlyStopsItsVM(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.change(createVM("doubted"), createVM("renewed"), ttl("doubted", 60), ttl("renewed", 60))
+	f.restore()
+	equal(t, "what is due in the hold", f.dueAfter(time.Hour), nil)
+	f.must(apply.Command{Rollout: &rollout.Command{Resume: true}})
+	f.change(ttl("renewed", 60))
+	f.expireAfter(time.Hour)
+	v := f.vm("doubted")
+	if v == nil || !v.Stopped || v.Expires != 0 || f.vm("renewed") != nil {
+		t.Errorf("the VM whose extension may be lost is %+v, and the other %+v", v, f.vm("renewed"))
+	}
+}
+
+func TestAGuestThatPowersItselfOffIsStopped(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	made := f.change(createVM("job"))
+	f.reportSigns(f.vm("job"), vm.Crashed, vm.PoweredOff)
+	equal(t, "whether its create waits for its network", f.AwaitsVMs(f.tenant, made.Version), true)
+	f.clear(f.tenant)
+	status, _ := f.Status(f.vm("job"))
+	equal(t, "its status", status, model.StatusStopped)
+	equal(t, "whether it stays off", f.vm("job").Stopped, true)
+	equal(t, "whether its create has succeeded", !f.AwaitsVMs(f.tenant, made.Version) && f.FailureOf(f.tenant, made.Version) == nil, true)
+	equal(t, "crashed and failed VMs", [2]int{f.Counts().VMsCrashed, f.Counts().VMsFailed}, [2]int{})
+	f.change(change.Edit{StartVM: &model.VMRef{Name: "job"}})
+	f.report(f.vm("job"), vm.Crashed, "it panicked")
+	equal(t, "crashed VMs", f.Counts().VMsCrashed, 1)
+}
