@@ -92,7 +92,7 @@ func TestTheTrailLearnsWhenAStopTookHold(t *testing.T) {
 	stop := f.change(stopWeb)
 	equal(t, "its record waits", stop.Records[0].WaitsForVMs, true)
 	end := f.says(vm.Stopped).Records
-	equal(t, "the report completes it", len(end) == 1 && end[0].Completes == stop.Version && end[0].At == f.now, true)
+	equal(t, "the report completes it", len(end) == 2 && end[0].Completes == stop.Version && end[0].At == f.now && end[1].VMEvents[0].Status == model.StatusStopped, true)
 	equal(t, "nothing is left", lenOf(f.View, "operations.all")+lenOf(f.View, "operations.debts")+lenOf(f.View, "operations.conditions"), 0)
 }
 
