@@ -55,6 +55,7 @@ func (fs followers) leaving(self Peer, selfLeaves bool) (peers []Peer) {
 const silentFor = 3
 
 // live is called once for each beat. It leaves out a follower that is well behind the best, or far behind at all, until it has kept up for a while.
+// That while is waived if at least half of those that keep up now would be waiting it out: each pause would otherwise overload the rest, who would pause next.
 // An only follower has no better, so it is also left out while it is silent.
 // When all are slow together, moving their work to the leader would only make it worse. Of those that
 // keep up, and the leader, it leaves out any that hosts do not answer while they answer another,
@@ -70,15 +71,24 @@ func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *
 		allowed = min(allowed, 2*lag(f)+2*timing.Beat)
 	}
 	keepUp := map[Peer]time.Duration{self: unanswered}
+	lately := map[Peer]time.Duration{}
 	for peer, f := range fs {
 		silent := len(fs) == 1 && f.silentBeats >= silentFor
 		f.silentBeats++
-		if lag(f) > allowed {
+		switch {
+		case lag(f) > allowed:
 			f.fellBehind = now
-		} else if !silent && now.Sub(f.fellBehind) >= timing.Renew {
-			keepUp[peer], unanswered = f.unanswered, min(unanswered, f.unanswered)
+		case silent:
+		case now.Sub(f.fellBehind) < timing.Renew:
+			lately[peer] = f.unanswered
+		default:
+			keepUp[peer] = f.unanswered
 		}
 	}
+	if len(keepUp) <= len(lately) {
+		maps.Copy(keepUp, lately)
+	}
+	unanswered = slices.Min(slices.Collect(maps.Values(keepUp)))
 	maps.DeleteFunc(keepUp, func(_ Peer, d time.Duration) bool { return d > 2*unanswered+timing.Retry })
 	staying := maps.Clone(keepUp)
 	maps.DeleteFunc(staying, func(peer Peer, _ time.Duration) bool { return slices.Contains(leaving, peer) })
