@@ -210,10 +210,20 @@ func TestPrefetchTakesTreesOfAnyHeight(t *testing.T) {
 	for _, count := range []int{0, 1, 100, 20_000} {
 		probes = append(probes, Probe{Tree: treeOf(Next(), count, 20), Key: numbered(count / 2)}, Probe{Tree: treeOf(Next(), count, 20), Key: numbered(count)})
 	}
+	probes = slices.Repeat(probes, descents/4+1)
 	Prefetch(probes)
-	for i, p := range probes {
-		if got, want := p.Tree.Get(p.Key) != nil, i%2 == 0 && i > 0; got != want || p.Tree.height != 0 {
-			t.Errorf("probe %d ends at a height of %d, and finds its key: %v", i, p.Tree.height, got)
+	leaves, _ := descend(probes[:descents])
+	if slices.ContainsFunc(leaves[:], func(leaf Tree) bool { return leaf.height != 0 }) {
+		t.Error("a descent ends above its leaf")
+	}
+	next := 0
+	GetAll(probes, func(i int, value []byte) {
+		if got, want := value != nil, i%2 == 0 && i%8 > 0; got != want || i != next {
+			t.Errorf("probe %d comes in place %d, and finds its key: %v", i, next, got)
 		}
+		next++
+	})
+	if next != len(probes) {
+		t.Errorf("%d of %d probes are answered", next, len(probes))
 	}
 }

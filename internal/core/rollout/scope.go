@@ -47,7 +47,8 @@ func (s *scoper) end() *scope {
 
 func (s *scoper) add(host slot) {
 	if !s.all && s.marks[host] != s.mark {
-		s.marks[host], s.hosts = s.mark, append(s.hosts, host)
+		s.marks[host] = s.mark
+		s.hosts = append(s.hosts, host) // By itself, this writes no pointer.
 		s.all = len(s.hosts) > s.limit
 	}
 }

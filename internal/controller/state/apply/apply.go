@@ -14,6 +14,7 @@ import (
 type Applier struct {
 	txn        *store.Txn
 	writing    write // used again for each command
+	planner    change.Planner
 	prefetcher prefetcher
 }
 
@@ -26,7 +27,7 @@ func (a *Applier) Apply(c *Command) model.Result {
 	s := a.txn
 	s.Begin()
 	w := &a.writing
-	*w = write{Txn: s, nonce: c.Request.Nonce, version: s.Ledger().Next()}
+	*w = write{Txn: s, planner: &a.planner, nonce: c.Request.Nonce, version: s.Ledger().Next()}
 	w.result.Version = w.version
 	w.readClock(c)
 	var before *objects
@@ -77,7 +78,7 @@ type write struct {
 	forsaken map[id.Tenant][]policy.Addr
 	// forsaking are the doubted addresses that the change in hand lets return to no VM.
 	forsaking []policy.Addr
-	planner   change.Planner
+	planner   *change.Planner
 }
 
 func (w *write) run(c *Command) *model.Error {

@@ -46,9 +46,8 @@ func Decode(data []byte) (*Command, error) {
 	return c, c.Decode(data)
 }
 
-// Decode replaces the command with one that Encode wrote. The state keeps no Command, so one may serve again.
+// Decode fills a zero command with one that Encode wrote. The state keeps no Command, so one may be cleared and serve again.
 func (c *Command) Decode(data []byte) error {
-	*c = Command{}
 	r, err := c.readStamp(data)
 	if err != nil {
 		return err

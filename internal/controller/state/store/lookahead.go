@@ -104,10 +104,7 @@ func (l *Lookahead) ReadVMs(s *View, wanted []Wanted, use func(*Wanted, model.Pa
 			}
 			l.VM(t, w.VM)
 		})
-		l.sum += cow.Prefetch(l.probes)
-		for i, p := range l.probes {
-			use(&some[i], p.Tree.Get(p.Key))
-		}
+		l.sum += cow.GetAll(l.probes, func(i int, packed []byte) { use(&some[i], packed) })
 		l.reset()
 	}
 }
