@@ -26,7 +26,9 @@ func TestOnlyTheLeadersOwnCommandsPassThePace(t *testing.T) {
 		for more := true; more; {
 			effects := c.Effects(now)
 			for _, task := range effects.Tasks {
-				applied += len(task.Commands)
+				if applied += len(task.Commands); len(task.Commands) > core.EntryCommands {
+					t.Errorf("%s: %d commands must all be applied before any result counts", what, len(task.Commands))
+				}
 			}
 			c.Written(len(effects.Writes))
 			more = len(effects.Writes) > 0
@@ -45,4 +47,9 @@ func TestOnlyTheLeadersOwnCommandsPassThePace(t *testing.T) {
 	expect("within the pace again", c.Propose([]byte("d")), 3)
 	now = now.Add(time.Second)
 	expect("after the pace", nil, 4)
+	for range 100 {
+		expect("a burst", c.Propose([]byte("e")), 4)
+	}
+	now = now.Add(time.Second)
+	expect("after the burst", nil, 104)
 }
