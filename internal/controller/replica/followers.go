@@ -18,6 +18,8 @@ type follower struct {
 	echoed     time.Time
 	version    id.Version
 	unanswered time.Duration
+	// distance is the least time that a beat has taken to come back, up to farthest.
+	distance time.Duration
 	// fellBehind is when it last did.
 	fellBehind time.Time
 	// silentBeats have been sent since an answer last came. Neither its distance nor a stall of the leader adds to them.
@@ -25,15 +27,18 @@ type follower struct {
 	leaving     bool
 }
 
-func (fs followers) hear(from Peer, e *heartbeatReply) {
+// farthest is the longest round trip that counts as a follower's distance, and not as its lag.
+const farthest = 2 * timing.Beat
+
+func (fs followers) hear(now time.Time, from Peer, e *heartbeatReply) {
 	f := fs[from]
 	if f == nil {
-		f = new(follower)
+		f = &follower{distance: farthest}
 		fs[from] = f
 	}
 	if at := time.Unix(0, e.At); at.After(f.echoed) {
 		f.echoed, f.version, f.unanswered, f.silentBeats = at, e.Version, e.Unanswered, 0
-		f.leaving = e.Leaving
+		f.leaving, f.distance = e.Leaving, min(f.distance, now.Sub(at))
 	}
 }
 
@@ -61,14 +66,17 @@ const silentFor = 3
 // keep up, and the leader, it leaves out any that hosts do not answer while they answer another,
 // and those that are leaving, unless all are.
 func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *rollout.Tracker, leaving []Peer) []Peer {
-	lag := func(f *follower) time.Duration { return max(now.Sub(f.echoed), t.Age(now, f.version+1)) }
+	// What a sound follower last said is a beat old.
+	lag := func(f *follower) time.Duration {
+		return max(max(now.Sub(f.echoed), t.Age(now, f.version+1))-f.distance, timing.Beat)
+	}
 	maps.DeleteFunc(fs, func(_ Peer, f *follower) bool { return now.Sub(f.echoed) > timing.Lease })
 	allowed := timing.MaxRetry
 	if len(fs) > 1 {
 		allowed = timing.Late
 	}
 	for _, f := range fs {
-		allowed = min(allowed, 2*lag(f)+2*timing.Beat)
+		allowed = min(allowed, 2*lag(f)+timing.Beat/2)
 	}
 	keepUp := map[Peer]time.Duration{self: unanswered}
 	lately := map[Peer]time.Duration{}

@@ -221,7 +221,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message) {
 		}
 	}
 	if leading != nil && m.Echo != nil && m.Echo.Term == leading.term {
-		leading.followers.hear(m.from, m.Echo)
+		leading.followers.hear(m.came, m.from, m.Echo)
 	}
 }
 
