@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 const (
@@ -179,6 +180,7 @@ func aFlowOutlivesItsAnswer(w *world) {
 		func() { w.reset(w.h1) },
 		func() { w.reload(w.h1, w.head()-1, w.head()) },
 		func() { w.must(w.fill(a, "%d.pypi.org", flow.MostAnswers/2)) },
+		func() { w.shedAndLoad(w.h1) },
 	} {
 		upset()
 		w.enforce(red, a.in(clients))
@@ -188,6 +190,26 @@ func aFlowOutlivesItsAnswer(w *world) {
 	again := f.out.with(packet.SYN)
 	again.dropped()
 	f.passes()
+}
+
+// shedAndLoad takes red from a host, as one that has fallen behind does, and gives it back.
+func (w *world) shedAndLoad(h *host) {
+	w.net.Settle()
+	w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: h.head, Drops: []id.Tenant{red}}))
+	w.reload(h, w.head(), w.head())
+}
+
+func aNamedEndIsBilledAndLimitedAsTheOutside(w *world) {
+	a, _ := w.namer()
+	w.enforce(red, w.name(clients, api, dns)...)
+	f := w.masqueraded(a, dns)
+	w.net.Settle()
+	if got := w.reading(w.h1, a).Traffic; got[vm.SentOutside] == 0 || got != (vm.Traffic{vm.SentOutside: got[vm.SentOutside], vm.ReceivedOutside: got[vm.SentOutside]}) {
+		w.t.Errorf("the traffic is %v, want the same each way, and all with the outside", got)
+	}
+	w.must(w.h1.Limit(a.ID, trickle))
+	w.isHeld(f.out, 1200)
+	w.isHeld(f.back, 1200)
 }
 
 // An answer that was over before a flow began has nothing to do with that flow.

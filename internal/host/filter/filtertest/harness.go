@@ -216,6 +216,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ARevocationCutsAFlowByName", aRevocationCutsAFlowByName},
 		{"ASwapOfNamesLosesNothing", aSwapOfNamesLosesNothing},
 		{"AFlowOutlivesItsAnswer", aFlowOutlivesItsAnswer},
+		{"ANamedEndIsBilledAndLimitedAsTheOutside", aNamedEndIsBilledAndLimitedAsTheOutside},
 		{"AnOldAnswerKeepsNoLaterFlow", anOldAnswerKeepsNoLaterFlow},
 		{"AnAnswerOpensNothingThatIsBarred", anAnswerOpensNothingThatIsBarred},
 		{"AWildcardOpensNoPrivateAddress", aWildcardOpensNoPrivateAddress},
