@@ -34,12 +34,14 @@ func (c *change) ending(term client.Term) span {
 // atBest is the policy for a packet that flew between two times, if its rules ended as late, and its blocks as early, as they may.
 func (p policy) atBest(from, to instant) policy {
 	p.ruleEnded, p.blockEnded = func(end span) bool { return end.To < from }, func(end span) bool { return end.From < to }
+	p.wasTold = func(*guest) bool { return true } // Its answer may have been lost on the way.
 	return p
 }
 
 // atWorst is the opposite. A block may outlast its time for as long as any fault.
 func (p policy) atWorst(to instant) policy {
 	p.ruleEnded, p.blockEnded = func(end span) bool { return end.From < to }, func(span) bool { return false }
+	p.wasTold = func(g *guest) bool { return g.Told != 0 && g.Told+long < to }
 	return p
 }
 

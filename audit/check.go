@@ -46,6 +46,7 @@ const (
 	suspensions     = "suspension"
 	callsFromInside = "floating calls arrive"
 	namesHold       = "names"
+	namesConfine    = "rules by name confine"
 	namesInOutage   = "names outlast controllers"
 	flowsTold       = "flows tell the truth"
 	ownersTold      = "owners tell the truth"
@@ -61,12 +62,12 @@ const (
 var promises = []string{oneFirewall, theWall, cleanReuse, floats, quarantines, strays, confined, noNeedlessDrop, outageProof, runningWorks,
 	neverQueue, backlogTaken, boundedWait, bystanders, prompt, keepsLease, fairShare, overloadRefused,
 	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, explains, remembers, recovers,
-	blocksHold, timelyExpiry, expiryInOutage, suspensions, callsFromInside, namesHold, namesInOutage, flowsTold, ownersTold, usageTold,
+	blocksHold, timelyExpiry, expiryInOutage, suspensions, callsFromInside, namesHold, namesConfine, namesInOutage, flowsTold, ownersTold, usageTold,
 	outcomesKept, spreadKept, zoneSurvived, zoneDark, cleanShutdown, handsOver}
 
 // needFaults are the promises that a run may leave untested if someone else chooses its faults.
 var needFaults = []string{outageProof, neverQueue, backlogTaken, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold,
-	expiryInOutage, namesInOutage, spreadKept, zoneSurvived, zoneDark, cleanShutdown, handsOver}
+	expiryInOutage, namesConfine, namesInOutage, spreadKept, zoneSurvived, zoneDark, cleanShutdown, handsOver}
 
 const (
 	oneWait, massWait = 5250 * time.Millisecond, 35250 * time.Millisecond // guarantees.md

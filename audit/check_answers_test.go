@@ -93,7 +93,7 @@ func TestFlowsAndOwnersFollowThePackets(t *testing.T) {
 	}
 	traces := func(faulty bool, gaps []string, vms ...string) func(*record) {
 		return func(r *record) {
-			r.Guests = append(r.Guests, &guest{outsider, "outside", "host0", outsideAddress, 1, forever})
+			r.Guests = append(r.Guests, &guest{outsider, "outside", "host0", outsideAddress, 1, forever, 0})
 			r.send(packet{Protocol: client.UDP, Port: 2, From: web, To: outside, Public: netip.MustParseAddrPort("192.0.2.11:9"), Sent: 45 * second}, true)
 			r.Tracings = []tracing{{len(r.Packets) - 1, vms, gaps}}
 			if faulty {

@@ -42,7 +42,7 @@ func (r *record) create(tenant int, at instant, name, address string) {
 	}
 	spec := &client.VMSpec{Name: name, Host: client.HostID(host), Groups: []client.GroupID{"default"}}
 	r.commit(tenant, at, at+2, client.Edit{CreateVM: spec}).Results = []client.EditResult{{Address: address}}
-	r.Guests = append(r.Guests, &guest{tenant, name, host, netip.MustParseAddr(address), at, forever})
+	r.Guests = append(r.Guests, &guest{tenant, name, host, netip.MustParseAddr(address), at, forever, 0})
 }
 
 func (r *record) drop(kind packetKind, from, to int, port uint16, at instant) *packet {
@@ -212,7 +212,7 @@ const floating = "203.0.113.1:2"
 func floated(from, to int, public string, sent instant, delivered bool) func(*record) {
 	return func(r *record) {
 		address := netip.MustParseAddrPort(floating).Addr().String()
-		r.Guests = append(r.Guests, &guest{outsider, "outside", "host0", outsideAddress, 1, forever})
+		r.Guests = append(r.Guests, &guest{outsider, "outside", "host0", outsideAddress, 1, forever, 0})
 		r.commit(0, 45*second, 45*second+2, client.Edit{TakeAddress: &client.FloatingSpec{VM: "web"}}).Results = []client.EditResult{{Address: address}}
 		r.commit(0, 50*second, 50*second+2, client.Edit{AttachAddress: &client.AttachAddress{Address: address, VM: "db"}})
 		r.add(fault{Hosts: []string{"host0"}})

@@ -89,7 +89,7 @@ func (c *checker) slowestDuring(f *fault) {
 
 func grants(e client.Edit) bool {
 	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.LiftQuarantine != nil || e.RemoveBlocks != nil ||
-		e.PutRuleSet != nil || e.SetBlocks != nil || e.ResumeTenant ||
+		e.PutRuleSet != nil || e.SetBlocks != nil || e.PutAddressList != nil || e.ResumeTenant ||
 		e.TakeAddress != nil || e.AttachAddress != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
 }
 

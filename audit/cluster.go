@@ -81,6 +81,8 @@ func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) 
 			if err := errors.Join(os.MkdirAll(m.volume, 0o700), m.mountDisk()); err != nil {
 				return err
 			}
+		} else {
+			m.command = append(m.command, "--guest-dns", outsideAddress.String())
 		}
 	}
 	enrol := func(m *machine) error {

@@ -36,7 +36,7 @@ func makeOutside() (ns *os.File, err error) {
 		fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), ns.Fd()), gateway, pool, outsideAddress)
 	return ns, errors.Join(err, within(func() error {
 		return errors.Join(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0),
-			ipBatch("link set lo up\naddr add %s/30 dev eth0\nlink set eth0 up\nroute add default via %s\n", outsideAddress, gateway))
+			ipBatch("link set lo up\naddr add %s/30 dev eth0\nlink set eth0 up\nroute add default via %s\n", outsideAddress, gateway), serveNames())
 	}, ns))
 }
 

@@ -26,10 +26,12 @@ type policy struct {
 	quarantined bool
 	suspended   bool
 
+	listed []string // the entries of edgeList
 	timed  map[timedRule]span
 	blocks map[client.Block]span
 	// atBest and atWorst set these.
 	ruleEnded, blockEnded func(span) bool
+	wasTold               func(*guest) bool
 }
 
 type modelVM struct {
@@ -100,6 +102,8 @@ func (p policy) apply(c *change) (policy, gaps) {
 			p.putSet(set, nil)
 		case e.UpdateGroup != nil:
 			p.stamp = *e.UpdateGroup.Description
+		case e.PutAddressList != nil:
+			p.listed = e.PutAddressList.Entries
 		case e.AddBlocks != nil:
 			p.addBlocks(c, e.AddBlocks.BlockList)
 		case e.RemoveBlocks != nil:
@@ -206,7 +210,7 @@ func (p policy) effect() string {
 	if p.quarantined || p.suspended {
 		p.rules = nil
 	}
-	return p.text(vmList) + p.text(groupList) + fmt.Sprint(p.distinctBlocks())
+	return p.text(vmList) + p.text(groupList) + fmt.Sprint(p.distinctBlocks(), p.listed)
 }
 
 // allows judges a flow between two guests of this tenant, or one of them and the outside, which needs no rule.
@@ -216,15 +220,17 @@ func (p policy) allows(initiator, responder *guest, protocol client.Protocol, po
 		if other.Tenant == outsider {
 			peer.address = other.Address
 		}
-		return own.Tenant == outsider || vm.host == own.Host && !p.cutsOff(own.VM) && p.hasRule(vm, way, peer, protocol, port) && !p.hasBlock(way, peer.address, protocol, port)
+		return own.Tenant == outsider || vm.host == own.Host && !p.cutsOff(own.VM) && p.hasRule(own, way, peer, protocol, port) && !p.hasBlock(way, peer.address, protocol, port)
 	}
 	return lets(initiator, client.Egress, responder) && lets(responder, client.Ingress, initiator)
 }
 
-func (p policy) hasRule(vm modelVM, way client.Direction, peer modelVM, protocol client.Protocol, port uint16) bool {
+func (p policy) hasRule(own *guest, way client.Direction, peer modelVM, protocol client.Protocol, port uint16) bool {
+	vm := p.vms[own.VM]
 	matches := func(r client.Rule) bool {
 		return r.Direction == way && (r.Protocol == client.Any || r.Protocol == protocol) && hasPort(r.Ports, port) &&
-			(slices.Contains(peer.groups, r.PeerGroup) || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(peer.address))
+			(slices.Contains(peer.groups, r.PeerGroup) || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(peer.address) ||
+				peer.address == outsideAddress && p.namesTheOutside(r, own))
 	}
 	return slices.ContainsFunc(vm.groups, func(g client.GroupID) bool { return slices.ContainsFunc(p.rules[g], matches) }) || p.hasTimedRule(vm, matches)
 }
@@ -246,7 +252,7 @@ func (p policy) text(list listKind) string {
 	var lines []string
 	addRules := func(holder any, rules []client.Rule) {
 		for _, r := range rules {
-			lines = append(lines, fmt.Sprintf("%s: %s %s/%s %s%s", holder, r.Direction, r.Protocol, r.Ports, r.CIDR, r.PeerGroup))
+			lines = append(lines, fmt.Sprintf("%s: %s %s/%s %s%s", holder, r.Direction, r.Protocol, r.Ports, r.CIDR+r.PeerList+r.PeerDNS, r.PeerGroup))
 		}
 	}
 	switch list {

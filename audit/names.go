@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -72,7 +73,7 @@ func (a *audit) resolve(s *sockets, name string) resolution {
 	}
 }
 
-// keepResolving has guests ask for their tenant's groups and VMs, deleted ones included, and for other tenants' VMs.
+// keepResolving has guests ask for their tenant's groups and VMs, deleted ones included, for other tenants' VMs, and for names outside.
 func (a *audit) keepResolving(load context.Context, rng *rand.Rand) {
 	for sleep(load, 20*time.Millisecond) {
 		vms := a.liveVMs()
@@ -80,7 +81,9 @@ func (a *audit) keepResolving(load context.Context, rng *rand.Rand) {
 			continue
 		}
 		from, name := pick(rng, vms), pick(rng, vms).VM+vmZone
-		switch n := rng.IntN(6); {
+		switch n := rng.IntN(9); {
+		case n > 5:
+			name = pick(rng, []string{siteName, siteName, strayName})
 		case n < 2:
 			name = string(pick(rng, with(groups, "steady"))) + groupZone
 		case n < 5:
@@ -90,7 +93,11 @@ func (a *audit) keepResolving(load context.Context, rng *rand.Rand) {
 			l := lookup{Guest: from.index, Name: name, Asked: now()}
 			l.Got = a.resolve(from, name)
 			l.Answered = now()
-			a.note(func(r *record) { r.Lookups = append(r.Lookups, l) })
+			a.note(func(r *record) {
+				if r.Lookups = append(r.Lookups, l); name == siteName && len(l.Got.Addresses) > 0 {
+					from.Told = cmp.Or(from.Told, l.Answered)
+				}
+			})
 		})
 	}
 }
@@ -114,6 +121,10 @@ func (c *checker) names() {
 	}
 	used := map[use]lookup{} // the last that gave an address
 	for _, l := range c.Lookups {
+		if !strings.HasSuffix(l.Name, vmZone) {
+			c.outsideLookup(l)
+			continue
+		}
 		g := c.Guests[l.Guest]
 		key := use{g.Tenant, g.Host, l.Name}
 		answered := l.Got.Code == dns.RcodeSuccess || l.Got.Code == dns.RcodeNameError

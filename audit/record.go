@@ -113,6 +113,8 @@ type guest struct {
 	VM, Host string
 	Address  netip.Addr
 	Up, Down instant
+	// Told is when it was first given the address of siteName.
+	Told instant
 }
 
 type packetKind int

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ import (
 func (a *audit) repeat(ctx context.Context, c *change) {
 	again, refused := a.submit(ctx, a.callerOf(c).Tenant(a.tenants[c.Tenant].id), c.Edits, c.Key, client.NoWait())
 	again = cmp.Or(again, &client.Change{})
-	a.answer(idempotent, fmt.Sprint(c.Key, ", asked at ", c.Asked, ", again at ", now()), fmt.Sprint(c.Version, c.Results, c.Refused), fmt.Sprint(again.Version, again.Results, refused))
+	a.answer(idempotent, fmt.Sprint(c.Key, ", asked at ", c.Asked, ", again at ", now()), outcomeText(c.Version, c.Results, c.Refused), outcomeText(again.Version, again.Results, refused))
 }
 
 // outcome is what a change's wait gave at the time, and what is said of that change once the run is over.
@@ -132,4 +133,10 @@ func (a *audit) tryLateAttempts(ctx context.Context) error {
 		a.answer(refusalsHold, name+"'s verdict, and whether it exists", "not_found false", fmt.Sprint(refusal, " ", exists))
 	}
 	return err
+}
+
+// outcomeText follows the results' pointers.
+func outcomeText(v client.Version, results []client.EditResult, refused client.Code) string {
+	text, _ := json.Marshal(results) // They have just been read from JSON.
+	return fmt.Sprint(v, " ", string(text), " ", refused)
 }

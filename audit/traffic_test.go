@@ -24,7 +24,7 @@ func TestServersWriteOnlyToAVMThatIsWatched(t *testing.T) {
 				a, l := newAudit(), &link{}
 				a.links["host0"] = l
 				enter := func(name, address string) *sockets {
-					g := &guest{0, name, "host0", netip.MustParseAddr(address), 1, forever}
+					g := &guest{0, name, "host0", netip.MustParseAddr(address), 1, forever, 0}
 					a.record.Guests = append(a.record.Guests, g)
 					return &sockets{guest: g, index: len(a.record.Guests) - 1, link: l}
 				}

@@ -62,7 +62,7 @@ func (a *audit) addTenant(ctx context.Context, rng *rand.Rand) error {
 	for _, g := range with(groups, "steady") {
 		edits = append(edits, client.Edit{CreateGroup: &client.GroupSpec{Name: string(g)}})
 	}
-	if c := a.write(ctx, t, append(edits, swapSteadyRules(rng)), nil); c.Confirmed == 0 {
+	if c := a.write(ctx, t, append(edits, swapSteadyRules(rng), putEdgeList(rng)), nil); c.Confirmed == 0 {
 		return fmt.Errorf("cannot make the groups: %s", c.Refused)
 	}
 	return nil
@@ -99,6 +99,9 @@ func randomRule(rng *rand.Rand) client.Rule {
 		r = client.Rule{CIDR: pick(rng, ruleNetworks)}
 	}
 	r.Direction = pick(rng, []client.Direction{client.Ingress, client.Egress})
+	if rng.IntN(4) == 0 {
+		nameTheOutside(rng, &r)
+	}
 	r.Protocol = pick(rng, []client.Protocol{client.UDP, client.UDP, client.UDP, client.TCP, client.TCP, client.ICMP})
 	r.Ports = pick(rng, []client.Ports{"5001", "5002", "5001-5002"})
 	switch {
@@ -111,9 +114,11 @@ func randomRule(rng *rand.Rand) client.Rule {
 }
 
 func policyEdit(rng *rand.Rand, view policy) client.Edit {
-	g, n := pick(rng, groups), rng.IntN(14)
+	g, n := pick(rng, groups), rng.IntN(15)
 	rules := view.rules[g]
 	switch {
+	case n == 14:
+		return putEdgeList(rng)
 	case n >= 12:
 		return ruleSetEdit(rng, view, g)
 	case n == 10:
