@@ -75,10 +75,10 @@ func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
 		limit = timing.Retry / 3 // so that few wait until they are overdue
 	case r.urgent() && !s.hindered(now):
 		limit = timing.Retry
-	case w.crowded(now):
+	case w.crowded(now), s.full() && s.urgent.all.refusing(now) && !s.hindered(now):
 		limit = timing.Turn / 4
-	case max(s.urgent.pace.age, s.ordinary.pace.age) <= 2*timing.Turn && s.queued() < smallBacklog:
-		return false // it may be a burst, or a slow leader that will hand over
+	case max(s.urgent.pace.age, s.ordinary.pace.age) <= 2*timing.Turn && s.queued() < smallBacklog && (w.hindered(now) || w.stopped(now)):
+		return false // it may be a slow leader that will hand over
 	}
 	whole, own := l.overfull(tenant, token, r.price(), limit)
 	if !own || s.underShare(now, r, false) {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -80,6 +81,11 @@ func TestClientsThatKeepToHoldsLeaveAFloodedClusterMostOfItsCapacity(t *testing.
 			p.mu.Unlock()
 		}
 		all.Wait()
+		for _, c := range tallies {
+			if late := slices.DeleteFunc(c.refused, func(d time.Duration) bool { return d < time.Second }); len(late) > each/8 {
+				t.Errorf("a controller took over a second for %d refusals", len(late))
+			}
+		}
 		percent := float64(served) * 100 / (each * length.Seconds()) / float64(len(plants))
 		if t.Logf("%.1f%% of the capacity was served, and %d writes were sent", percent, sent); percent < 85 {
 			t.Error("that is too little")
