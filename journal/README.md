@@ -16,7 +16,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
 - [A host is sent, reconciles and reports only the VMs that changed](decisions/amendments.md)
 - [The operator's own certificate](decisions/api-certificate.md)
-- [A sign-in rule is a token, and tasks are a list of what is open](decisions/sign-in.md)
 - [The API and its client](decisions/api.md)
 - [What applying a change costs](decisions/apply-cost.md)
 - [What a token may do](decisions/authority.md)
@@ -67,6 +66,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The layout, and a cold review of it](decisions/layout.md)
 - [The lease](decisions/lease.md)
 - [Limits of bandwidth and disk](decisions/limits.md)
+- [The log's window follows the applier's line](decisions/line.md)
 - [The link: sealed datagrams that any replica can send](decisions/link.md) (partly superseded)
 - [Live moves](decisions/live-moves.md)
 - [The lost page, and the large guest that did not move](decisions/lost-page.md)
@@ -111,6 +111,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Callers of `status` share a check](decisions/shared-status.md)
 - [A flooded host sheds the tenant](decisions/shedding.md)
 - [A new address is shut by its own machine](decisions/shield.md)
+- [A sign-in rule is a token, and tasks are a list of what is open](decisions/sign-in.md)
 - [The simulation](decisions/simulation.md)
 - [Finding a host that is slow](decisions/slow-hosts.md)
 - [The snapshots' keys](decisions/snapshot-keys.md)
