@@ -18,7 +18,7 @@ type follower struct {
 	echoed     time.Time
 	version    id.Version
 	unanswered time.Duration
-	// distance is the least time that a beat has taken to come back, up to farthest.
+	// distance is about the least time that a beat has lately taken to come back, up to farthest.
 	distance time.Duration
 	// fellBehind is when it last did.
 	fellBehind time.Time
@@ -38,7 +38,7 @@ func (fs followers) hear(now time.Time, from Peer, e *heartbeatReply) {
 	}
 	if at := time.Unix(0, e.At); at.After(f.echoed) {
 		f.echoed, f.version, f.unanswered, f.silentBeats = at, e.Version, e.Unanswered, 0
-		f.leaving, f.distance = e.Leaving, min(f.distance, now.Sub(at))
+		f.leaving, f.distance = e.Leaving, min(f.distance+timing.Beat/8, now.Sub(at), farthest)
 	}
 }
 
@@ -66,9 +66,9 @@ const silentFor = 3
 // keep up, and the leader, it leaves out any that hosts do not answer while they answer another,
 // and those that are leaving, unless all are.
 func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *rollout.Tracker, leaving []Peer) []Peer {
-	// What a sound follower last said is a beat old.
+	// What a sound follower last said is a beat old. A commit, the check of its results and the answer each had to cross to it or back.
 	lag := func(f *follower) time.Duration {
-		return max(max(now.Sub(f.echoed), t.Age(now, f.version+1))-f.distance, timing.Beat)
+		return max(max(now.Sub(f.echoed), t.Age(now, f.version+1))-f.distance*3/2, timing.Beat)
 	}
 	maps.DeleteFunc(fs, func(_ Peer, f *follower) bool { return now.Sub(f.echoed) > timing.Lease })
 	allowed := timing.MaxRetry
