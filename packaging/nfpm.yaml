@@ -28,5 +28,6 @@ contents:
   - {src: "${STAGE}/THIRD-PARTY", dst: /usr/share/doc/palisade/THIRD-PARTY, expand: true}
   - {src: CHANGELOG.md, dst: /usr/share/doc/palisade/CHANGELOG.md}
   - {src: packaging/alerts.yml, dst: /usr/share/palisade/alerts.yml}
+  - {src: packaging/dashboard.json, dst: /usr/share/palisade/dashboard.json}
   - {src: packaging/bird.conf, dst: /usr/share/palisade/bird.conf}
   - {src: docs/*.md, dst: /usr/share/doc/palisade/}

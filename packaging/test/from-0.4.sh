@@ -46,8 +46,10 @@ check_0_4() {
 	done
 	palisade host uncordon host-5
 	expect "the usage that $OLD recorded" "$(billed)" "$(cat billed.before)"
-	tofu_with "$work/gobin" plan -detailed-exitcode
-	tofu_with "$work/gobin" destroy -auto-approve
+	tar -xzf "$repo"/dist/terraform-provider-palisade_*_"$(dpkg --print-architecture)".tar.gz
+	local provider=("$PWD"/palisade.internal/palisade/palisade/*/*)
+	tofu_with "${provider[0]}" plan -detailed-exitcode
+	tofu_with "${provider[0]}" destroy -auto-approve
 	expect "VMs that Terraform has left" "$(palisade -t managed vm list -o json | jq length)" 0
 
 	local guest=clone

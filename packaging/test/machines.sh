@@ -8,7 +8,7 @@ if [ $$ != 1 ]; then
 	work=$(mktemp -d)
 	trap 'rm -rf "$work"' EXIT
 	GOBIN=$work/gobin go -C "$repo" install ./cmd/palisade
-	[[ ${OLD:-0} < 0.4 ]] || { go -C "$repo/terraform" build -o "$work/gobin/terraform-provider-palisade" . && ln -s "$(command -v tofu)" "$work/tofu"; }
+	[[ ${OLD:-0} < 0.4 ]] || ln -s "$(command -v tofu)" "$work/tofu"
 	chmod -R a+rX "$work"
 	timeout 10m unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$work" </dev/null
 	exit

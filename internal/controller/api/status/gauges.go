@@ -156,6 +156,7 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 	cluster := g.Backend.Consensus().Status()
 	g.Backend.Peek(func(st *store.View) {
 		fleet.ZoneGauges(fleet.DescribeZones(st, overview, view.Controllers(st, cluster)), gauge)
+		capacityGauges(st, g.Now(), gauge)
 		slowHostGauges(st, gauge)
 		vms.SnapshotGauges(st, overview, gauge)
 		vms.ScheduleGauges(st, g.Now(), gauge)
