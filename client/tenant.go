@@ -15,9 +15,10 @@ type Tenant struct {
 	Usage   Usage     `json:"usage"`
 	Created time.Time `json:"created"`
 
-	QuotaETag   string       `json:"quota_etag" doc:"Send this in If-Match, to alter the quota only if it is still the same."`
-	Quarantines []Quarantine `json:"quarantines,omitempty" doc:"Those of the whole tenant."`
-	Suspension  *Suspension  `json:"suspension,omitempty" doc:"It is listed among the quarantines too."`
+	Labels      map[string]string `json:"labels,omitempty" doc:"The operator sets them, and usage reports them."`
+	QuotaETag   string            `json:"quota_etag" doc:"Send this in If-Match, to alter the quota only if it is still the same."`
+	Quarantines []Quarantine      `json:"quarantines,omitempty" doc:"Those of the whole tenant."`
+	Suspension  *Suspension       `json:"suspension,omitempty" doc:"It is listed among the quarantines too."`
 }
 
 // Quota caps what a tenant may hold. In a request, a nil field keeps its present value or the default.
@@ -63,13 +64,30 @@ type Usage struct {
 
 // TenantSpec describes a new tenant.
 type TenantSpec struct {
-	Name  string `json:"name"`
-	Quota Quota  `json:"quota,omitzero"`
+	Name   string            `json:"name"`
+	Quota  Quota             `json:"quota,omitzero"`
+	Labels map[string]string `json:"labels,omitempty"`
+}
+
+// TenantPatch alters a tenant's labels, and keeps those that it does not name.
+type TenantPatch struct {
+	SetLabels    map[string]string `json:"set_labels,omitempty"`
+	RemoveLabels []string          `json:"remove_labels,omitempty" doc:"Keys, in any letter case."`
 }
 
 // CreateTenant makes a tenant that is closed to ingress and open to egress.
 func (c *Client) CreateTenant(ctx context.Context, spec TenantSpec) (*Tenant, error) {
 	return post[Tenant](ctx, c, "/v1/tenants", spec)
+}
+
+// DefaultQuota reads the quota that new tenants get. Operators only.
+func (c *Client) DefaultQuota(ctx context.Context) (*Quota, error) {
+	return get[Quota](ctx, c, "/v1/default-quota")
+}
+
+// SetDefaultQuota alters the limits of it that q sets. Existing tenants keep theirs. Operators only.
+func (c *Client) SetDefaultQuota(ctx context.Context, q Quota) (*Quota, error) {
+	return fetch[Quota](ctx, c, call{method: http.MethodPatch, path: "/v1/default-quota", in: q})
 }
 
 // Tenants lists all tenants.
@@ -91,6 +109,11 @@ func (c *Client) Tenant(tenant TenantID) *TenantClient {
 // Get reads the tenant.
 func (t *TenantClient) Get(ctx context.Context) (*Tenant, error) {
 	return get[Tenant](ctx, t.c, t.path)
+}
+
+// Update applies the patch. Operators only.
+func (t *TenantClient) Update(ctx context.Context, patch TenantPatch) (*Tenant, error) {
+	return fetch[Tenant](ctx, t.c, call{method: http.MethodPatch, path: t.path, in: patch})
 }
 
 // SetQuota alters the limits that q sets. IfMatch takes the tenant's QuotaETag. Operators only.

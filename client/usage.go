@@ -27,10 +27,11 @@ type UsageGap struct {
 
 // VMUsage is what one VM has used, or one floating address while it was attached to none.
 type VMUsage struct {
-	Tenant     TenantID `json:"tenant"`
-	TenantName string   `json:"tenant_name,omitempty"`
-	VM         VMID     `json:"vm,omitempty" doc:"Absent for a floating address."`
-	Name       string   `json:"name,omitempty" doc:"The VM's last name in the period, or the floating address."`
+	Tenant       TenantID          `json:"tenant"`
+	TenantName   string            `json:"tenant_name,omitempty"`
+	TenantLabels map[string]string `json:"tenant_labels,omitempty" doc:"Those that it has now or, if it is deleted, had then."`
+	VM           VMID              `json:"vm,omitempty" doc:"Absent for a floating address."`
+	Name         string            `json:"name,omitempty" doc:"The VM's last name in the period, or the floating address."`
 
 	CPUHours             float64 `json:"cpu_hours" doc:"Its CPUs, times the hours for which it ran."`
 	MemoryGiBHours       float64 `json:"memory_gib_hours" doc:"While it ran."`

@@ -53,7 +53,7 @@ func New(more ...func(root *cobra.Command)) *cobra.Command {
 	}
 	section(tenantSection, "Within a tenant:", vmCommand(), zoneCommand(), diskCommand(), snapshotCommand(), floatingCommand(), groupCommand(), ruleCommand(), ruleSetCommand(), addressListCommand(), blockCommand(), memberCommand(), applyCommand(), exportCommand(),
 		explainCommand(), searchCommand(), auditCommand(), eventsCommand(), usageCommand(), waitCommand(), tokenCommand(), loginCommand(), logoutCommand(), webConsoleCommand(), rawCommand())
-	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), networkCommand(), ownerCommand(), reviewCommand(), imageCommand(), repositoryCommand(), defaultLimitsCommand(), apiCertificateCommand(), signInCommand(), clockCommand())
+	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), networkCommand(), ownerCommand(), reviewCommand(), imageCommand(), repositoryCommand(), defaultQuotaCommand(), defaultLimitsCommand(), apiCertificateCommand(), signInCommand(), clockCommand())
 	for _, add := range more {
 		add(root)
 	}

@@ -12,9 +12,15 @@ import (
 )
 
 func tenantCommand() *cobra.Command {
+	var given labels
 	create := Command("create NAME", "Create a tenant, closed to ingress and open to egress", func(s *Session, args []string) error {
-		return s.printTenant(s.Client.CreateTenant(s.Context(), client.TenantSpec{Name: args[0], Quota: quotaOf(s.Command)}))
+		values, err := given.values()
+		if err != nil {
+			return err
+		}
+		return s.printTenant(s.Client.CreateTenant(s.Context(), client.TenantSpec{Name: args[0], Quota: quotaOf(s.Command), Labels: values}))
 	})
+	create.Flags().VarP(&given, "label", "l", "labels, as key=value")
 	quota := Command("quota TENANT", "Alter a tenant's quota", func(s *Session, args []string) error {
 		q := quotaOf(s.Command)
 		if q == (client.Quota{}) {
@@ -22,15 +28,8 @@ func tenantCommand() *cobra.Command {
 		}
 		return s.printTenant(s.Client.Tenant(client.TenantID(args[0])).SetQuota(s.Context(), q))
 	})
-	for _, limit := range limitsOf(&client.Quota{}, client.Usage{}) {
-		for _, cmd := range []*cobra.Command{create, quota} {
-			if limit.isSize() {
-				cmd.Flags().Var(new(mebibytes), limit.flag, "the most "+limit.what)
-			} else {
-				cmd.Flags().Int(limit.flag, 0, "the most "+limit.what)
-			}
-		}
-	}
+	addQuotaFlags(create)
+	addQuotaFlags(quota)
 	show := Command("show [TENANT]", "Show a tenant's usage and quota; a tenant can see its own", func(s *Session, args []string) error {
 		if len(args) > 0 {
 			if s.Flags().Changed("tenant") {
@@ -41,14 +40,14 @@ func tenantCommand() *cobra.Command {
 		return s.printTenant(s.Tenant.Get(s.Context()))
 	})
 	show.Annotations[takesTenant] = "yes"
-	cmd := parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantDelete(), tenantSuspend(), tenantResume(),
+	cmd := parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantUpdate(), tenantDelete(), tenantSuspend(), tenantResume(),
 		Command("list", "List tenants", func(s *Session, _ []string) error {
-			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED NOTES", func(t client.Tenant) []any {
+			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED NOTES LABELS", func(t client.Tenant) []any {
 				notes := ""
 				if len(t.Quarantines) > 0 {
 					notes = quarantineMark(t.Quarantines)
 				}
-				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created, notes}
+				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created, notes, labelText(t.Labels)}
 			})
 		}),
 	)
@@ -103,6 +102,9 @@ func (s *Session) printTenant(tenant *client.Tenant, err error) error {
 	}
 	return s.Print(tenant, func(t Table) {
 		t.Line("tenant %s (%s)", tenant.Name, tenant.ID)
+		if len(tenant.Labels) > 0 {
+			t.Line("labels %s", labelText(tenant.Labels))
+		}
 		if len(tenant.Quarantines) > 0 {
 			t.Line("cut off by %s", quarantineText(tenant.Quarantines))
 		}
@@ -115,6 +117,21 @@ func (s *Session) printTenant(tenant *client.Tenant, err error) error {
 			t.Row(row...)
 		}
 	})
+}
+
+func tenantUpdate() *cobra.Command {
+	var given labels
+	var patch client.TenantPatch
+	cmd := Command("update TENANT", "Change a tenant's labels, which usage reports", func(s *Session, args []string) (err error) {
+		if patch.SetLabels, err = given.values(); err != nil {
+			return err
+		}
+		return s.printTenant(s.Client.Tenant(client.TenantID(args[0])).Update(s.Context(), patch))
+	})
+	cmd.Flags().VarP(&given, "label", "l", "labels to set, as key=value")
+	cmd.Flags().StringSliceVar(&patch.RemoveLabels, "remove-label", nil, "keys of labels to remove")
+	cmd.MarkFlagsOneRequired("label", "remove-label")
+	return cmd
 }
 
 func tenantDelete() *cobra.Command {

@@ -158,7 +158,7 @@ func (s *Session) printUsageJSON(report *client.UsagePage, items iter.Seq2[clien
 // printUsageCSV repeats the period and the length of its gaps in each line, so that the file says all by itself.
 func (s *Session) printUsageCSV(report *client.UsagePage, items iter.Seq2[client.VMUsage, error]) error {
 	const header = "tenant tenant_name vm name cpu_hours memory_gib_hours disk_gib_hours address_hours floating_address_hours " +
-		"sent_bytes received_bytes sent_outside_bytes received_outside_bytes bytes_incomplete from to gap_hours unknown_hours snapshot_gib_hours"
+		"sent_bytes received_bytes sent_outside_bytes received_outside_bytes bytes_incomplete from to gap_hours unknown_hours snapshot_gib_hours tenant_labels"
 	hours := func(h float64) string { return strconv.FormatFloat(h, 'f', 6, 64) }
 	size := func(n uint64) string { return strconv.FormatUint(n, 10) }
 	var gaps time.Duration
@@ -178,12 +178,22 @@ func (s *Session) printUsageCSV(report *client.UsagePage, items iter.Seq2[client
 			hours(u.CPUHours), hours(u.MemoryGiBHours), hours(u.DiskGiBHours), hours(u.AddressHours), hours(u.FloatingAddressHours),
 			size(u.SentBytes), size(u.ReceivedBytes), size(u.SentOutsideBytes), size(u.ReceivedOutsideBytes), strconv.FormatBool(u.BytesIncomplete),
 			report.From.Format(time.RFC3339), report.To.Format(time.RFC3339), hours(gaps.Hours()), hours(u.UnknownHours), hours(u.SnapshotGiBHours),
+			labelsCell(u.TenantLabels),
 		})
 	}
 	out.Flush()
 	notes := newTable(s.ErrOrStderr())
 	describeUsage(notes, report)
 	return errors.Join(out.Error(), notes.flush())
+}
+
+// labelsCell is JSON, since a value may hold any punctuation.
+func labelsCell(labels map[string]string) string {
+	if len(labels) == 0 {
+		return ""
+	}
+	text, _ := jsonText(labels, "", "") // texts always encode
+	return text
 }
 
 // textCell keeps a spreadsheet from taking a name for a formula.

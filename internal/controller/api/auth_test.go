@@ -27,7 +27,7 @@ var (
 	openToAll       = []string{"GET /healthz", "GET /readyz"}
 	loginRoutes     = []string{"GET /v1/login/{rule}", "POST /v1/login/{rule}"}
 	openToTenants   = []string{"GET /v1/whoami", "POST /v1/sign-in-links", "POST /v1/session", "DELETE /v1/session", "POST /v1/tokens", "DELETE /v1/tokens/{token}", "GET /v1/images", "GET /v1/zones", "GET /v1/pools", "GET /v1/search", "GET /v1/time", "GET /openapi.json"}
-	closedToTenants = []string{"DELETE /v1/tenants/{tenant}", "PATCH /v1/tenants/{tenant}/quota", "POST /v1/tenants/{tenant}/suspend", "POST /v1/tenants/{tenant}/resume",
+	closedToTenants = []string{"PATCH /v1/tenants/{tenant}", "DELETE /v1/tenants/{tenant}", "PATCH /v1/tenants/{tenant}/quota", "POST /v1/tenants/{tenant}/suspend", "POST /v1/tenants/{tenant}/resume",
 		"PATCH /v1/tenants/{tenant}/vms/{vm}/limits"}
 	openToJoiners = map[client.Role]string{client.RoleHostJoin: "POST /v1/enrol/host", client.RoleControllerJoin: "POST /v1/enrol/controller"}
 )

@@ -28,7 +28,7 @@ func TestMetricsSayWhatIsFreeInEachZone(t *testing.T) {
 	metrics := send(t, c, c.Access.Token, "GET /metrics", "").body
 	for series, want := range map[string]float64{
 		`zone_cpus{state="used",zone="east"}`: 3, `zone_cpus{state="unavailable",zone="east"}`: 99_997, `zone_cpus{state="free",zone="east"}`: 100_000,
-		`zone_cpus{state="free",zone=""}`: 300_000, `zone_memory_bytes{state="used",zone="east"}`: 1 << 30, `zone_disk_bytes{state="free",zone="east"}`: 1 << 40,
+		`zone_cpus{state="free",zone=""}`: 300_000, `zone_memory_bytes{state="used",zone="east"}`: 1 << 30, `zone_disk_bytes{state="free",zone="east"}`: (1 << 20 * 9 / 10) << 20,
 		`floating_addresses{state="used"}`: 1, `floating_addresses{state="free"}`: 7,
 	} {
 		if line := fmt.Sprintf("\npalisade_%s %v\n", series, want); !strings.Contains(metrics, line) {
@@ -55,7 +55,9 @@ func TestEveryQueryOfTheDashboardHasAnAnswer(t *testing.T) {
 		series = append(series, object{"series": m[1] + `{instance="one",` + m[2] + "}", "values": m[3] + "+" + step + "x10"})
 	}
 	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr, LegendFormat string } }
+		Panels []struct {
+			Targets []struct{ Expr, LegendFormat string }
+		}
 	}
 	must(0, json.Unmarshal(must(os.ReadFile("../../../packaging/dashboard.json")), &dashboard))
 	for _, panel := range dashboard.Panels {

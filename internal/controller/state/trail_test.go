@@ -113,6 +113,8 @@ var shownKinds = []shownKind{
 		func(s *store.View) []*model.Repository { return []*model.Repository{new(s.Repository())} }, func(*model.Repository) any { return "snapshots" }),
 	kindOf("DefaultLimits", "", func(_ *store.View, l *vm.Limits) any { return model.Values{}.Limits(*l) },
 		func(s *store.View) []*vm.Limits { return []*vm.Limits{new(s.OperatorLimits())} }, func(*vm.Limits) any { return "default" }),
+	kindOf("DefaultQuotas", "", func(_ *store.View, q *model.Quotas) any { return (&model.Tenant{Quotas: *q}).Values() },
+		func(s *store.View) []*model.Quotas { return []*model.Quotas{new(s.DefaultQuotas())} }, func(*model.Quotas) any { return "default" }),
 	kindOf("APICertificate", "Chain Key NotBefore", func(_ *store.View, c *model.APICertificate) any { return c.Values() },
 		func(s *store.View) []*model.APICertificate {
 			return slices.DeleteFunc([]*model.APICertificate{s.APICertificate()}, func(c *model.APICertificate) bool { return c == nil })

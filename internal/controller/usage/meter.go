@@ -95,8 +95,8 @@ func compare(before, after scene, at Second, rest func()) look {
 		was, wasKnown := before.holding(a)
 		if now, known := after.holding(a); was.Holds != now.Holds || was.Host != now.Host || wasKnown != known {
 			start := uint32(len(l.names))
-			l.names = append(append(l.names, was.TenantName...), was.Name...)
-			names := [3]uint32{start, start + uint32(len(was.TenantName)), uint32(len(l.names))}
+			l.names = append(append(append(l.names, was.TenantName...), was.TenantLabels...), was.Name...)
+			names := [3]uint32{start, start + uint32(len(was.TenantName)+len(was.TenantLabels)), uint32(len(l.names))}
 			l.ended = append(l.ended, ended{a, was.Holds, wasKnown, was.Host != 0 && was.Host != now.Host, was.Host, names})
 		}
 	}
@@ -136,6 +136,7 @@ func (m *meter) rows(in Period, unheard map[id.Host]bool, add func(*row)) {
 		}
 		now, known := m.scene.holding(a)
 		rename(r, now.TenantName, now.Name)
+		r.tenantName = append(r.tenantName, now.TenantLabels...)
 		r.addSpan(span{Period{from, in.To}, now.Holds, known})
 		if unheard[now.Host] {
 			r.addCount(count{Period: in, incomplete: true})

@@ -55,6 +55,8 @@ type Total struct {
 	model.Asset
 	// TenantName and Name are its last in the period, or before it. A VM that lived for under a second may have no name.
 	TenantName, Name string
+	// TenantLabels are of the same time as its name.
+	TenantLabels model.TenantLabels
 	// Seconds has each of its model.Holds, times the seconds for which it held that.
 	Seconds [len(model.Holds{})]uint64
 	// Unknown counts the seconds for which it is not known whether the VM ran.
@@ -111,6 +113,7 @@ func (v *View) Report(q Query) (page Page, _ error) {
 			t, used := r.total(q.Period)
 			if used {
 				unnamed = names.name(&t)
+				t.TenantName, t.TenantLabels = model.CutLabels(t.TenantName)
 			}
 			if used && (q.TenantName == "" || fold.Text(t.TenantName) == q.TenantName) {
 				page.Totals = append(page.Totals, t)

@@ -14,6 +14,7 @@ import (
 // row is all that a sheet has of one asset. Its memory is used again for the next.
 type row struct {
 	model.Asset
+	// The tenant's labels follow its name: see model.CutLabels.
 	tenantName, name []byte
 	spans            []span
 	counts           []count

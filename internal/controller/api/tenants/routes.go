@@ -9,6 +9,7 @@ type routes struct{ *frame.Server }
 func Register(server *frame.Server) {
 	s := routes{server}
 	s.changeRoutes()
+	s.defaultQuotaRoutes()
 	s.reviewRoutes()
 	s.sessionRoutes()
 	s.tenantRoutes()

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
@@ -31,6 +32,7 @@ func (s routes) tenantRoutes() {
 			})
 		})
 	frame.Route(s.Server, frame.Op("create-tenant", "POST /v1/tenants", frame.Operators, "Create a tenant, closed to ingress and open to egress"), s.createTenant)
+	frame.Route(s.Server, frame.Op("update-tenant", "PATCH "+frame.TenantPath, frame.Operators, "Alter a tenant's labels"), s.updateTenant)
 	frame.Route(s.Server, frame.Op("set-quota", "PATCH "+frame.TenantPath+"/quota", frame.Operators, "Alter a tenant's quota"), s.setQuota)
 	frame.Route(s.Server, frame.Op("delete-tenant", "DELETE "+frame.TenantPath, frame.Operators, "Delete a tenant with its groups and tokens"),
 		func(ctx context.Context, in *struct {
@@ -60,16 +62,32 @@ func (s routes) createTenant(ctx context.Context, in *struct {
 	if fold.Text(in.Body.Name) == string(client.Self) {
 		return nil, frame.Fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
 	}
-	quotas := patchOf(in.Body.Quota).Over(model.DefaultQuotas())
-	quotas.DiskMiB, quotas.Blocks = in.Body.Quota.DiskMiB, in.Body.Quota.Blocks
-	quotas.Snapshots, quotas.SnapshotMiB = in.Body.Quota.Snapshots, in.Body.Quota.SnapshotMiB
-	quotas.Lists, quotas.ListEntries = in.Body.Quota.AddressLists, in.Body.Quota.ListEntries
-	quotas.Domains = in.Body.Quota.DNSNames
-	result, err := s.Submit(ctx, &apply.Command{CreateTenant: &apply.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
+	var quotas model.Quotas
+	err := s.Read(ctx, func(st *store.View) error {
+		quotas = patchOf(in.Body.Quota).Over(st.DefaultQuotas())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.Submit(ctx, &apply.Command{CreateTenant: &apply.CreateTenant{Name: in.Body.Name, Labels: change.TenantLabelsPatch{Set: in.Body.Labels}, Quotas: &quotas}})
 	if err != nil {
 		return nil, err
 	}
 	return s.tenantAfterWrite(ctx, result.Tenant, result.Version)
+}
+
+func (s routes) updateTenant(ctx context.Context, in *struct {
+	frame.InTenant
+	frame.Keyed
+	Body client.TenantPatch
+}) (*frame.Reply[client.Tenant], error) {
+	tenant, patch := frame.CallerOf(ctx).Tenant, change.TenantLabelsPatch{Set: in.Body.SetLabels, Remove: in.Body.RemoveLabels}
+	result, err := s.Submit(ctx, &apply.Command{LabelTenant: &apply.LabelTenant{Tenant: tenant, Labels: patch}})
+	if err != nil {
+		return nil, err
+	}
+	return s.tenantAfterWrite(ctx, tenant, result.Version)
 }
 
 func (s routes) setQuota(ctx context.Context, in *struct {
@@ -82,9 +100,9 @@ func (s routes) setQuota(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Submit(ctx, &apply.Command{SetQuotas: &apply.SetQuotas{Tenant: frame.CallerOf(ctx).Tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
-		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks,
-		PatchLists: in.Body.AddressLists, PatchListEntries: in.Body.ListEntries, PatchDomains: in.Body.DNSNames, IfStill: read}})
+	set := patchOf(in.Body)
+	set.Tenant, set.IfStill = frame.CallerOf(ctx).Tenant, read
+	result, err := s.Submit(ctx, &apply.Command{SetQuotas: set})
 	if err != nil {
 		return nil, err
 	}
@@ -127,25 +145,12 @@ func (s routes) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version 
 	return out, nil
 }
 
-func patchOf(q client.Quota) *apply.QuotaPatch {
-	return &apply.QuotaPatch{
-		VMs: q.VMs, CPUs: q.CPUs, MemoryMiB: q.MemoryMiB, Groups: q.Groups, Rules: q.Rules, RulesPerGroup: q.RulesPerGroup,
-		GroupsPerVM: q.GroupsPerVM, MembersPerGroup: q.MembersPerGroup, Floating: q.Floating, TextMiB: q.TextMiB,
-	}
-}
-
 func describeTenant(st *store.View, t model.Tenant) client.Tenant {
-	q, u := &t.Quotas, t.Usage
+	u := t.Usage
 	return client.Tenant{
-		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: st.Calendar().Date(t.Created).Time(), Quarantines: view.PresentQuarantines(st, t.ID, nil),
+		ID: client.TenantID(t.ID.String()), Name: t.Name, Labels: t.Labels.Map(), Created: st.Calendar().Date(t.Created).Time(), Quarantines: view.PresentQuarantines(st, t.ID, nil),
 		Suspension: view.PresentSuspension(st, &t), QuotaETag: view.ETag(quotaTag(t.Quotas)),
-		Quota: client.Quota{
-			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
-			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
-			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
-			Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()), Blocks: new(q.BlockLimit()),
-			AddressLists: new(q.ListLimit()), ListEntries: new(q.EntryLimit()), DNSNames: new(q.DomainLimit()),
-		},
+		Quota: describeQuota(t.Quotas),
 		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
 			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB(),
 			AddressLists: len(st.Lists(t.ID)), ListEntries: model.CountEntries(st.Lists(t.ID)), DNSNames: st.DomainCount(t.ID)},

@@ -119,6 +119,7 @@ func (s routes) reportUsage(ctx context.Context, tenant string, in *frame.Paged,
 		if err != nil {
 			return frame.Fail(client.CodeUnavailable, "", "this controller has yet to copy some of that usage from the others, or cannot read it: try again")
 		}
+		s.Backend.Peek(func(st *store.View) { relabel(st, page.Totals) })
 		out.Body = presentUsage(c, present.Calendar, q.Period, page)
 		if in.Last == "" && !asked.To.IsZero() && q.To < period.To {
 			out.Body.Gaps = append(out.Body.Gaps, client.UsageGap{From: q.To.Date(present.Calendar), To: period.To.Date(present.Calendar), Reason: "it is not recorded yet"})
@@ -175,6 +176,15 @@ func findEvenDeleted(st *store.View, ref string) (id.Tenant, string) {
 	return 0, ref
 }
 
+// relabel gives the tenants that still exist their present labels, so that a label which is mended shows on old bills too.
+func relabel(st *store.View, totals []usage.Total) {
+	for i := range totals {
+		if t := st.TenantEntry(totals[i].Tenant); t != nil {
+			totals[i].TenantLabels = t.Labels
+		}
+	}
+}
+
 func presentUsage(c *frame.Caller, cal model.Calendar, period usage.Period, page usage.Page) client.UsagePage {
 	out := client.UsagePage{From: period.From.Date(cal), To: period.To.Date(cal), Gaps: []client.UsageGap{}, Items: make([]client.VMUsage, len(page.Totals))}
 	if next := page.Next; next != (model.Asset{}) {
@@ -200,7 +210,7 @@ func presentTotal(t *usage.Total) client.VMUsage {
 	inHours := func(seconds float64) float64 { return math.Round(seconds/time.Hour.Seconds()*1e6) / 1e6 }
 	hours := func(held int, unit float64) float64 { return inHours(float64(t.Seconds[held]) / unit) }
 	out := client.VMUsage{
-		Tenant: client.TenantID(t.Tenant.String()), TenantName: t.TenantName, VM: client.VMID(t.VM.String()), Name: t.Name,
+		Tenant: client.TenantID(t.Tenant.String()), TenantName: t.TenantName, TenantLabels: t.TenantLabels.Map(), VM: client.VMID(t.VM.String()), Name: t.Name,
 		CPUHours: hours(model.HeldCPUs, 1), MemoryGiBHours: hours(model.HeldMemoryMiB, 1024), DiskGiBHours: hours(model.HeldDiskMiB, 1024),
 		AddressHours: hours(model.HeldAddresses, 1), FloatingAddressHours: hours(model.HeldFloating, 1), SnapshotGiBHours: hours(model.HeldSnapshotMiB, 1024),
 		SentBytes: t.Traffic[vm.SentInside] + t.Traffic[vm.SentOutside], SentOutsideBytes: t.Traffic[vm.SentOutside],

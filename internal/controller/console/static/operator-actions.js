@@ -5,7 +5,7 @@ import { choice, nameToConfirm, text, tick, wrong } from "./fields.js";
 import { change, committing } from "./preview.js";
 import { ending, reason } from "./quarantine.js";
 import { mayOperate } from "./rights.js";
-import { exactSize, parseCount, parseMiB } from "./units.js";
+import { exactSize, parseCount, parseLabels, parseMiB, splitLabels } from "./units.js";
 import { force } from "./vm-actions.js";
 
 const quotas = {
@@ -21,6 +21,11 @@ const quotaFields = ({ quota, usage = {} }) => Object.entries(quotas).map(([name
   const present = quota ? { value: exact(quota[name]), required: true } : { placeholder: "the default" };
   return text(name, label, { ...present, parse, hint: name in usage && `${rounded(usage[name])} in use`, half: true, extra: i >= usualQuotas });
 });
+
+function changedQuotas(quota, values) {
+  const changed = Object.entries(values).filter(([name, value]) => value !== quota[name]);
+  return changed.length > 0 ? Object.fromEntries(changed) : wrong("It has those quotas already.");
+}
 
 export const createTenant = defineAction("create-tenant", {
   label: "New tenant",
@@ -42,10 +47,31 @@ export const setQuotas = defineAction("set-quotas", {
   title: (tenant) => `Set the quotas of ${tenant.name}`,
   about: () => "Only the quotas that you change are sent.",
   fields: quotaFields,
-  request(tenant, values) {
-    const changed = Object.entries(values).filter(([name, value]) => value !== tenant.quota[name]);
-    return changed.length > 0 ? { method: "PATCH", route: path`/tenants/${tenant.id}/quota`, body: Object.fromEntries(changed), ifMatch: tenant.quota_etag } : wrong("It has those quotas already.");
-  },
+  request: (tenant, values) => ({ method: "PATCH", route: path`/tenants/${tenant.id}/quota`, body: changedQuotas(tenant.quota, values), ifMatch: tenant.quota_etag }),
+});
+
+export const setDefaultQuotas = defineAction("set-default-quotas", {
+  label: "Default quotas",
+  verb: "Save",
+  allowed: mayOperate,
+  load: async () => ({ quota: await get("/default-quota") }),
+  title: () => "Quotas of new tenants",
+  about: () => "Existing tenants keep theirs.",
+  fields: quotaFields,
+  request: ({ quota }, values) => ({ method: "PATCH", route: "/default-quota", body: changedQuotas(quota, values) }),
+});
+
+export const labelTenant = defineAction("label-tenant", {
+  label: "Label",
+  verb: "Save",
+  allowed: mayOperate,
+  title: (tenant) => `Label ${tenant.name}`,
+  about: () => "Usage reports its labels, and the tenant can read them. Those that you do not name stay.",
+  fields: () => [
+    text("set", "Labels to set", { placeholder: "customer=4711, plan=gold", parse: parseLabels }),
+    text("remove", "Keys to remove", { parse: splitLabels }),
+  ],
+  request: (tenant, { set, remove }) => (set || remove ? { method: "PATCH", route: path`/tenants/${tenant.id}`, body: { set_labels: set, remove_labels: remove } } : wrong("Name a label to set or to remove.")),
 });
 
 export const suspendTenant = defineAction("suspend-tenant", {

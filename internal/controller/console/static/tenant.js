@@ -6,7 +6,7 @@ import { groupsView, groupView } from "./groups.js";
 import { historyView } from "./history.js";
 import { listsView, listView } from "./lists.js";
 import { live, naturally, numeric, pagedTable } from "./live.js";
-import { createTenant, resumeTenant, setQuotas, suspendTenant } from "./operator-actions.js";
+import { createTenant, labelTenant, resumeTenant, setDefaultQuotas, setQuotas, suspendTenant } from "./operator-actions.js";
 import { quarantineBadge, quarantines, quarantineTenant } from "./quarantine.js";
 import { isOperator } from "./rights.js";
 import { serialView } from "./serial.js";
@@ -23,7 +23,7 @@ export function tenantsPage() {
     numeric("CPUs", (tenant) => tenant.usage.cpus),
     { title: "Memory", numeric: true, cell: (tenant) => memory(tenant.usage.memory_mib) },
   ];
-  return [el("div", { class: "title" }, el("h1", {}, "Tenants")), card("All tenants", createTenant({}, "primary"), pagedTable("/tenants", naturally, columns, "There are no tenants yet."))];
+  return [el("div", { class: "title" }, el("h1", {}, "Tenants")), card("All tenants", buttons(setDefaultQuotas({}), createTenant({}, "primary")), pagedTable("/tenants", naturally, columns, "There are no tenants yet."))];
 }
 
 export function tenantPage(tenant, [tab = "vms", item, part], query, operator) {
@@ -52,7 +52,8 @@ function summary(tenant, whole) {
   const used = (label, key, show = number) => figure(label, show(usage[key]), `of ${show(quota[key])}`);
   return [
     el("div", { class: "title", "data-writes-refused": Boolean(tenant.suspension) && !isOperator() }, el("h1", {}, name), muted(id),
-      whole && buttons(setQuotas(tenant), quarantineTenant(tenant), suspendTenant(tenant), resumeTenant(tenant))),
+      whole && Object.entries(tenant.labels ?? {}).map(([key, value]) => badge(`${key}=${value}`)),
+      whole && buttons(setQuotas(tenant), labelTenant(tenant), quarantineTenant(tenant), suspendTenant(tenant), resumeTenant(tenant))),
     whole && el("dl", { class: "figures card" },
       used("VMs", "vms"), used("Groups", "groups"), used("Rules", "rules"), used("CPUs", "cpus"), used("Memory", "memory_mib", memory),
       used("Floating addresses", "floating_addresses")),

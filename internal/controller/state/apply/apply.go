@@ -195,6 +195,10 @@ func (w *write) dispatch(c *Command) *model.Error {
 		return w.createTenant(c.CreateTenant)
 	case c.SetQuotas != nil:
 		return w.setQuotas(c.SetQuotas)
+	case c.DefaultQuotas != nil:
+		return w.setDefaultQuotas(c.DefaultQuotas)
+	case c.LabelTenant != nil:
+		return w.labelTenant(c.LabelTenant)
 	case c.DeleteTenant != nil:
 		return w.deleteTenant(c.DeleteTenant)
 	case c.CordonHost != nil:

@@ -91,6 +91,8 @@ type Command struct {
 	Resume           *Resume             `cbor:"734,keyasint,omitempty"`
 	CreateTenant     *CreateTenant       `cbor:"15,keyasint,omitempty"`
 	SetQuotas        *SetQuotas          `cbor:"16,keyasint,omitempty"`
+	LabelTenant      *LabelTenant        `cbor:"1380,keyasint,omitzero"`
+	DefaultQuotas    *SetQuotas          `cbor:"1381,keyasint,omitzero"` // with no Tenant
 	DeleteTenant     *DeleteTenant       `cbor:"17,keyasint,omitempty"`
 	CordonHost       *CordonHost         `cbor:"18,keyasint,omitempty"`
 	UpdateHost       *UpdateHost         `cbor:"71,keyasint,omitempty"`
@@ -150,8 +152,15 @@ type Settle struct {
 
 // CreateTenant makes a tenant and its default group.
 type CreateTenant struct {
-	Name   string        `cbor:"1,keyasint"`
-	Quotas *model.Quotas `cbor:"2,keyasint,omitempty"` // nil for DefaultQuotas
+	Name   string                   `cbor:"1,keyasint"`
+	Quotas *model.Quotas            `cbor:"2,keyasint,omitempty"` // nil for the default
+	Labels change.TenantLabelsPatch `cbor:"1380,keyasint,omitzero"`
+}
+
+// LabelTenant alters a tenant's labels.
+type LabelTenant struct {
+	Tenant id.Tenant                `cbor:"1,keyasint"`
+	Labels change.TenantLabelsPatch `cbor:"2,keyasint"`
 }
 
 // SetQuotas replaces a tenant's quotas. What already exceeds them stays, and cannot grow.

@@ -91,7 +91,7 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 	has1 |= pack.Bit(x.SetAPICertificate != nil, 60)
 	has1 |= pack.Bit(x.RunSchedules != nil, 61)
 	has1 |= pack.Bit(x.SignIn != nil, 62)
-	has1 |= pack.Bit(x.CutPowerOnDisk != 0, 63)
+	has1 |= pack.Bit(x.LabelTenant != nil, 63)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = appendPackedModelRequestID(b, &x.Request)
@@ -292,6 +292,16 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 		b = appendPackedSignIn(b, &(*x.SignIn))
 	}
 	if has1&(1<<63) != 0 {
+		b = appendPackedLabelTenant(b, &(*x.LabelTenant))
+	}
+	var has6 uint64
+	has6 |= pack.Bit(x.DefaultQuotas != nil, 0)
+	has6 |= pack.Bit(x.CutPowerOnDisk != 0, 1)
+	b = pack.AppendNumber(b, has6)
+	if has6&(1<<0) != 0 {
+		b = appendPackedSetQuotas(b, &(*x.DefaultQuotas))
+	}
+	if has6&(1<<1) != 0 {
 		b = pack.AppendNumber(b, uint64(x.CutPowerOnDisk))
 	}
 	return b
@@ -547,6 +557,15 @@ func readPackedCommand(r *pack.Reader, x *Command) {
 		readPackedSignIn(r, &(*x.SignIn))
 	}
 	if has1&(1<<63) != 0 {
+		x.LabelTenant = new(LabelTenant)
+		readPackedLabelTenant(r, &(*x.LabelTenant))
+	}
+	has7 := r.Mask(2)
+	if has7&(1<<0) != 0 {
+		x.DefaultQuotas = new(SetQuotas)
+		readPackedSetQuotas(r, &(*x.DefaultQuotas))
+	}
+	if has7&(1<<1) != 0 {
 		x.CutPowerOnDisk = id.Disk(r.Number())
 	}
 }
@@ -1152,6 +1171,7 @@ func appendPackedCreateTenant(b []byte, x *CreateTenant) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Name != "", 0)
 	has1 |= pack.Bit(x.Quotas != nil, 1)
+	has1 |= pack.Bit(len(x.Labels.Set) > 0 || len(x.Labels.Remove) > 0, 2)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendText(b, x.Name)
@@ -1159,17 +1179,23 @@ func appendPackedCreateTenant(b []byte, x *CreateTenant) []byte {
 	if has1&(1<<1) != 0 {
 		b = appendPackedModelQuotas(b, &(*x.Quotas))
 	}
+	if has1&(1<<2) != 0 {
+		b = appendPackedChangeTenantLabelsPatch(b, &x.Labels)
+	}
 	return b
 }
 
 func readPackedCreateTenant(r *pack.Reader, x *CreateTenant) {
-	has1 := r.Mask(2)
+	has1 := r.Mask(3)
 	if has1&(1<<0) != 0 {
 		x.Name = string(r.Text())
 	}
 	if has1&(1<<1) != 0 {
 		x.Quotas = new(model.Quotas)
 		readPackedModelQuotas(r, &(*x.Quotas))
+	}
+	if has1&(1<<2) != 0 {
+		readPackedChangeTenantLabelsPatch(r, &x.Labels)
 	}
 }
 
@@ -2434,6 +2460,30 @@ func readPackedSignIn(r *pack.Reader, x *SignIn) {
 	}
 }
 
+func appendPackedLabelTenant(b []byte, x *LabelTenant) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(x.Tenant != 0, 0)
+	has1 |= pack.Bit(len(x.Labels.Set) > 0 || len(x.Labels.Remove) > 0, 1)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Tenant))
+	}
+	if has1&(1<<1) != 0 {
+		b = appendPackedChangeTenantLabelsPatch(b, &x.Labels)
+	}
+	return b
+}
+
+func readPackedLabelTenant(r *pack.Reader, x *LabelTenant) {
+	has1 := r.Mask(2)
+	if has1&(1<<0) != 0 {
+		x.Tenant = id.Tenant(r.Number())
+	}
+	if has1&(1<<1) != 0 {
+		readPackedChangeTenantLabelsPatch(r, &x.Labels)
+	}
+}
+
 func appendPackedModelBackupPoint(b []byte, x *model.BackupPoint) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Version != 0, 0)
@@ -3331,6 +3381,49 @@ func readPackedModelQuotas(r *pack.Reader, x *model.Quotas) {
 	if has1&(1<<16) != 0 {
 		x.Domains = new(int)
 		(*x.Domains) = int(r.Number())
+	}
+}
+
+func appendPackedChangeTenantLabelsPatch(b []byte, x *change.TenantLabelsPatch) []byte {
+	var has1 uint64
+	has1 |= pack.Bit(len(x.Set) > 0, 0)
+	has1 |= pack.Bit(len(x.Remove) > 0, 1)
+	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.Set)))
+		for _, key2 := range slices.Sorted(maps.Keys(x.Set)) {
+			value3 := x.Set[key2]
+			b = pack.AppendText(b, key2)
+			b = pack.AppendText(b, value3)
+		}
+	}
+	if has1&(1<<1) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.Remove)))
+		for i4 := range x.Remove {
+			b = pack.AppendText(b, x.Remove[i4])
+		}
+	}
+	return b
+}
+
+func readPackedChangeTenantLabelsPatch(r *pack.Reader, x *change.TenantLabelsPatch) {
+	has1 := r.Mask(2)
+	if has1&(1<<0) != 0 {
+		n2 := r.Count(1)
+		x.Set = make(map[string]string, n2)
+		for range n2 {
+			var key3 string
+			var value4 string
+			key3 = string(r.Text())
+			value4 = string(r.Text())
+			x.Set[key3] = value4
+		}
+	}
+	if has1&(1<<1) != 0 {
+		x.Remove = make([]string, r.Count(1))
+		for i5 := range x.Remove {
+			x.Remove[i5] = string(r.Text())
+		}
 	}
 }
 
@@ -5493,6 +5586,8 @@ var (
 		Resume            *Resume
 		CreateTenant      *CreateTenant
 		SetQuotas         *SetQuotas
+		LabelTenant       *LabelTenant
+		DefaultQuotas     *SetQuotas
 		DeleteTenant      *DeleteTenant
 		CordonHost        *CordonHost
 		UpdateHost        *UpdateHost
@@ -5716,7 +5811,12 @@ var (
 	_ = struct {
 		Name   string
 		Quotas *model.Quotas
+		Labels change.TenantLabelsPatch
 	}(CreateTenant{})
+	_ = struct {
+		Set    map[string]string
+		Remove []string
+	}(change.TenantLabelsPatch{})
 	_ = struct {
 		Tenant           id.Tenant
 		Quotas           model.Quotas
@@ -6021,6 +6121,10 @@ var (
 		Hash     [32]byte
 	}(SignIn{})
 	_ = struct {
+		Tenant id.Tenant
+		Labels change.TenantLabelsPatch
+	}(LabelTenant{})
+	_ = struct {
 		Version id.Version
 		Taken   model.Time
 	}(model.BackupPoint{})
@@ -6268,4 +6372,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xcf713907
+const PackedLayout = 0x3b1be135

@@ -36,7 +36,9 @@ func (c *Command) Check() *model.Error {
 	case c.CreateToken != nil:
 		return model.Refusal(model.CleanText("name", c.CreateToken.Name, model.MaxNameLength))
 	case c.CreateTenant != nil:
-		return model.Refusal(change.CleanName(c.CreateTenant.Name, id.ParseTenant))
+		return cmp.Or(model.Refusal(change.CleanName(c.CreateTenant.Name, id.ParseTenant)), c.CreateTenant.Labels.Check())
+	case c.LabelTenant != nil:
+		return c.LabelTenant.Labels.Check()
 	case c.EnrolHost != nil:
 		return cmp.Or(model.Refusal(change.CleanName(c.EnrolHost.Name, id.ParseHost)), model.Refusal(model.CleanText("rack", c.EnrolHost.Rack, model.MaxNameLength)), model.Refusal(model.CleanZone(c.EnrolHost.Zone)))
 	case c.UpdateHost != nil:

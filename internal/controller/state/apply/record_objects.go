@@ -63,6 +63,9 @@ func (w *write) recordObjects(before *objects) {
 	if before.OperatorLimits() != after.OperatorLimits() {
 		compare("limits", before.shownLimits(), after.shownLimits())
 	}
+	if before.DefaultQuotas() != after.DefaultQuotas() {
+		compare("quota", before.shownQuotas(), after.shownQuotas())
+	}
 	if before.APICertificate() != after.APICertificate() {
 		compare("certificate", before.shownAPICertificate(), after.shownAPICertificate())
 	}

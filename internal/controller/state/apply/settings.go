@@ -37,6 +37,10 @@ func (o *objects) shownLimits() shownObject {
 	return shownObject{"", "default", model.Values{}.Limits(o.OperatorLimits()), []id.Tenant{id.Fleet}}
 }
 
+func (o *objects) shownQuotas() shownObject {
+	return shownObject{"", "default", (&model.Tenant{Quotas: o.DefaultQuotas()}).Values(), []id.Tenant{id.Fleet}}
+}
+
 func (w *write) setDefaultLimits(p *change.LimitsPatch) *model.Error {
 	if err := p.Check(); err != nil {
 		return err

@@ -16,11 +16,15 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 	if err != nil {
 		return err
 	}
-	quotas := model.DefaultQuotas()
+	quotas := w.DefaultQuotas()
 	if c.Quotas != nil {
 		quotas = *c.Quotas
 	}
 	if err := quotas.Check(); err != nil {
+		return err
+	}
+	labels, err := c.Labels.Over("")
+	if err != nil {
 		return err
 	}
 	if _, taken := w.TenantNamed(name); taken {
@@ -38,7 +42,7 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 	g := d.NewGroup(t, model.DefaultGroupName)
 	g.Description = "VMs join this group when no other is named."
 	g.Rules = []policy.Rule{{Direction: policy.Egress, Proto: policy.AnyProto, Hi: math.MaxUint16}}
-	w.StoreTenant(model.Tenant{ID: t, Name: name, Created: w.at, Quotas: quotas, DefaultGroup: g.ID})
+	w.StoreTenant(model.Tenant{ID: t, Name: name, Labels: labels, Created: w.at, Quotas: quotas, DefaultGroup: g.ID})
 	w.blockByDefault(d, t)
 	e := w.commit(d)
 	w.result.Tenant = t
@@ -47,6 +51,19 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 	w.recordDiffs(first, e.Groups, nil)
 	w.record(id.Fleet, fmt.Sprintf("create tenant %s (%s)", name, t))
 	return nil
+}
+
+// labelTenant leaves the trail to recordObjects.
+func (w *write) labelTenant(c *LabelTenant) *model.Error {
+	t := w.EditTenant(c.Tenant)
+	if t == nil {
+		return change.NoTenant(c.Tenant)
+	}
+	labels, err := c.Labels.Over(t.Labels)
+	if err == nil {
+		t.Labels = labels
+	}
+	return err
 }
 
 // QuotaPatch sets the quotas that are not nil.
@@ -67,6 +84,30 @@ func (p *QuotaPatch) Over(q model.Quotas) model.Quotas {
 	}
 }
 
+// Over returns the quotas that take the place of q.
+func (c *SetQuotas) Over(q model.Quotas) model.Quotas {
+	if c.Patch == nil {
+		return c.Quotas
+	}
+	quotas := c.Patch.Over(q)
+	quotas.DiskMiB = cmp.Or(c.PatchDiskMiB, quotas.DiskMiB)
+	quotas.Snapshots, quotas.SnapshotMiB = cmp.Or(c.PatchSnapshots, q.Snapshots), cmp.Or(c.PatchSnapshotMiB, q.SnapshotMiB)
+	quotas.Blocks = cmp.Or(c.PatchBlocks, quotas.Blocks)
+	quotas.Lists, quotas.ListEntries = cmp.Or(c.PatchLists, q.Lists), cmp.Or(c.PatchListEntries, q.ListEntries)
+	quotas.Domains = cmp.Or(c.PatchDomains, q.Domains)
+	return quotas
+}
+
+// setDefaultQuotas leaves the trail to recordObjects.
+func (w *write) setDefaultQuotas(c *SetQuotas) *model.Error {
+	quotas := c.Over(w.DefaultQuotas())
+	if err := quotas.Check(); err != nil {
+		return err
+	}
+	w.Settings().DefaultQuotas = &quotas
+	return nil
+}
+
 func (w *write) setQuotas(c *SetQuotas) *model.Error {
 	t := w.EditTenant(c.Tenant)
 	if t == nil {
@@ -75,15 +116,7 @@ func (w *write) setQuotas(c *SetQuotas) *model.Error {
 	if c.IfStill != nil && c.IfStill.String() != t.Quotas.String() {
 		return model.QuotasChanged()
 	}
-	quotas := c.Quotas
-	if c.Patch != nil {
-		quotas = c.Patch.Over(t.Quotas)
-		quotas.DiskMiB = cmp.Or(c.PatchDiskMiB, quotas.DiskMiB)
-		quotas.Snapshots, quotas.SnapshotMiB = cmp.Or(c.PatchSnapshots, t.Quotas.Snapshots), cmp.Or(c.PatchSnapshotMiB, t.Quotas.SnapshotMiB)
-		quotas.Blocks = cmp.Or(c.PatchBlocks, quotas.Blocks)
-		quotas.Lists, quotas.ListEntries = cmp.Or(c.PatchLists, t.Quotas.Lists), cmp.Or(c.PatchListEntries, t.Quotas.ListEntries)
-		quotas.Domains = cmp.Or(c.PatchDomains, t.Quotas.Domains)
-	}
+	quotas := c.Over(t.Quotas)
 	if err := quotas.Check(); err != nil {
 		return err
 	}

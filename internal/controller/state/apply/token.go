@@ -18,7 +18,7 @@ const firstOperator = "first-operator"
 // Handlers check that a tenant's token touches only its own tenant.
 func Authorise(s *store.View, c *Command, now model.Time) (*model.Token, *model.Error) {
 	kinds := model.CountTrue(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
-		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
+		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.LabelTenant != nil, c.DefaultQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.DefaultLimits != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
 		c.DecideNetwork != nil, c.SetNetwork != nil, c.DefaultBlocks != nil, c.OpenConsole != nil, c.CutPowerOnDisk != 0, c.AcceptDisk != 0,

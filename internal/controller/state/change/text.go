@@ -32,7 +32,7 @@ func cleanLabels(labels map[string]string) (map[string]string, *model.Error) {
 		return nil, nil
 	}
 	if len(labels) > model.MaxLabels {
-		return nil, model.Refuse(model.CodeInvalid, "labels", "a VM can have at most %d labels", model.MaxLabels)
+		return nil, model.Refuse(model.CodeInvalid, "labels", "a VM or a tenant can have at most %d labels", model.MaxLabels)
 	}
 	clean := make(map[string]string, len(labels))
 	for _, given := range slices.Sorted(maps.Keys(labels)) {

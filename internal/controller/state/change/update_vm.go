@@ -32,7 +32,7 @@ type UpdateVM struct {
 }
 
 func (u *UpdateVM) check() *model.Error {
-	err := cmp.Or(u.VM.Check(), checkName(u.Name), checkLabels(u.SetLabels), u.Safeguards.check())
+	err := cmp.Or(u.VM.Check(), checkName(u.Name), u.checkRelabel(), u.Safeguards.check())
 	if u.Labels != nil {
 		err = cmp.Or(err, checkLabels(*u.Labels))
 	}
@@ -45,10 +45,14 @@ func (u *UpdateVM) check() *model.Error {
 	if u.Spread != nil {
 		err = cmp.Or(err, model.Refusal(cleanSpread(*u.Spread)))
 	}
-	if slices.ContainsFunc(u.RemoveLabels, model.TooLong) {
-		err = cmp.Or(err, model.Refuse(model.CodeInvalid, "remove_labels", "a label's key has at most %d characters", model.MaxNameLength))
-	}
 	return err
+}
+
+func (u *UpdateVM) checkRelabel() *model.Error {
+	if slices.ContainsFunc(u.RemoveLabels, model.TooLong) {
+		return model.Refuse(model.CodeInvalid, "remove_labels", "a label's key has at most %d characters", model.MaxNameLength)
+	}
+	return checkLabels(u.SetLabels)
 }
 
 func (u *UpdateVM) weigh(s *scale) {

@@ -39,6 +39,7 @@ const (
 type Holding struct {
 	Asset
 	TenantName, Name string
+	TenantLabels     TenantLabels
 	Host             id.Host
 	Holds            Holds
 }

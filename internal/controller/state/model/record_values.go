@@ -120,6 +120,9 @@ func (t *Tenant) Values() Values {
 	} {
 		out["quota "+name] = strconv.Itoa(limit)
 	}
+	for key, value := range t.Labels.Map() {
+		out[ValueLabel+key] = "=" + value
+	}
 	return out
 }
 

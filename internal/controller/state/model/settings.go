@@ -16,8 +16,9 @@ type Settings struct {
 	ControllersChanged id.Version      `cbor:"7,keyasint,omitempty"`
 	APICertificate     *APICertificate `cbor:"1180,keyasint,omitzero"`
 	Repository         Repository      `cbor:"420,keyasint,omitzero"`
-	DefaultLimits      vm.Limits       `cbor:"520,keyasint,omitzero"` // those that the operator has set
-	RemovedImages      [][32]byte      `cbor:"75,keyasint,omitempty"` // the latest
+	DefaultLimits      vm.Limits       `cbor:"520,keyasint,omitzero"`  // those that the operator has set
+	DefaultQuotas      *Quotas         `cbor:"1380,keyasint,omitzero"` // of new tenants, or nil for those that are built in
+	RemovedImages      [][32]byte      `cbor:"75,keyasint,omitempty"`  // the latest
 	// UnsettledAt is when something last ruled out automatic recoveries. Their waits count from then at the earliest.
 	UnsettledAt Time `cbor:"1340,keyasint,omitempty"`
 	// IdentitiesForgotten is when the last restore was. ForgetsIdentities says that the clock has yet to start after that, and to say so.

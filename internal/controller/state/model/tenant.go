@@ -13,6 +13,8 @@ type Tenant struct {
 	Created      Time      `cbor:"3,keyasint"`
 	Quotas       Quotas    `cbor:"4,keyasint"`
 	DefaultGroup id.Group  `cbor:"5,keyasint"`
+	// Labels are the operator's.
+	Labels TenantLabels `cbor:"1380,keyasint,omitempty"`
 	// PolicyVersion is that of the last change to a group, a rule or a membership, and GroupsVersion to a group or a rule.
 	GroupsVersion id.Version   `cbor:"80,keyasint,omitempty"`
 	PolicyVersion id.Version   `cbor:"6,keyasint"`

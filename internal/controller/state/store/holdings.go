@@ -68,7 +68,7 @@ func (s *View) Holding(a model.Asset) model.Holding {
 	} else {
 		return h
 	}
-	h.TenantName = t.Name
+	h.TenantName, h.TenantLabels = t.Name, t.Labels
 	return h
 }
 

@@ -39,3 +39,11 @@ func (s *View) OperatorLimits() vm.Limits { return s.settings.DefaultLimits }
 
 // Network returns what the operator has decided about networks, and what hosts have reported of them.
 func (s *View) Network() model.Network { return s.settings.Network }
+
+// DefaultQuotas are those that a new tenant gets.
+func (s *View) DefaultQuotas() model.Quotas {
+	if q := s.settings.DefaultQuotas; q != nil {
+		return *q
+	}
+	return model.DefaultQuotas()
+}
