@@ -54,6 +54,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What a controller's stop or loss costs](decisions/handover.md)
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)
 - [Keeping history](decisions/history.md)
+- [Events are the history's records, dealt off the applier](decisions/events.md)
 - [Knowing that hosts have fallen behind](decisions/host-lag.md) (partly superseded)
 - [Identity: who may speak, and how a machine gets in](decisions/identity.md)
 - [What a change revokes, grants and costs](decisions/impact.md)
