@@ -20,7 +20,7 @@ func TestLabelsAndTheDefaultQuotaOutlastARestoreAndUsageHasADeletedTenants(t *te
 
 	r.run("backup", r.path("backup"))
 	r.killAndRestore(r.path("backup"))
-	if made := r.run("tenant", "create", "late", "-o", "json"); !strings.Contains(made, `"vms": 7`) || !strings.Contains(r.run("tenant", "list"), "customer=42") {
-		t.Errorf("after a restore, a new tenant is %s, and the list is:\n%s", made, r.run("tenant", "list"))
+	if made := r.run("tenant", "create", "late", "-o", "json"); !strings.Contains(made, `"vms": 7`) || !strings.Contains(r.run("tenant", "show", "acme"), "customer=42") {
+		t.Errorf("after a restore, a new tenant is %s, and acme:\n%s", made, r.run("tenant", "show", "acme"))
 	}
 }

@@ -42,12 +42,12 @@ func tenantCommand() *cobra.Command {
 	show.Annotations[takesTenant] = "yes"
 	cmd := parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantUpdate(), tenantDelete(), tenantSuspend(), tenantResume(),
 		Command("list", "List tenants", func(s *Session, _ []string) error {
-			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED NOTES LABELS", func(t client.Tenant) []any {
+			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED NOTES", func(t client.Tenant) []any {
 				notes := ""
 				if len(t.Quarantines) > 0 {
 					notes = quarantineMark(t.Quarantines)
 				}
-				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created, notes, labelText(t.Labels)}
+				return []any{t.Name, t.ID, t.Usage.VMs, t.Usage.Groups, t.Usage.Rules, t.Created, notes}
 			})
 		}),
 	)

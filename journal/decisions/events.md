@@ -24,8 +24,6 @@ So the commands that can change a state name the VM, and its state is recorded a
 The first guess was that reports and lost leases cover everything. The random histories check after each command that every lasting state has been told, and all 15 failed. The causes were an edit of a VM whose host is already dark, a discarded disk, a host that is declared off, and a VM held off for a transfer.
 One inexactness is left. If the host has just changed its address, the disk is growing, or a restore is held, `running` is told at the report, a moment before a read says so.
 
-FIGURES
-
 ## A VM's ttl
 
 The leader logs it with the ends of rules, after the tenant's own due rules, and the command names the time by which the VM must have been due. So the log's order decides between an extension and the end.
