@@ -5,7 +5,6 @@ A page describes the code as it was when the page was written. [The manual](../R
 A page is marked as superseded if its design has since been replaced, and it then links to its successor.
 The testers, reviewers and auditors that these pages mention were language models. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 
-[Two patches](unfinished/README.md) are built and not yet merged.
 
 After adding a page, run `journal/index.sh` to update this index.
 
@@ -41,6 +40,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Snapshots of disks](decisions/disk-snapshots.md)
 - [Rules by DNS name: an answer is a fact, and only a rule permits](decisions/dns-rules.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
+- [Events are the history's records, dealt off the applier](decisions/events.md)
 - [What one client can take](decisions/exhaustion.md)
 - [Rules and blocks that expire](decisions/expiry.md) (partly superseded)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
@@ -54,7 +54,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What a controller's stop or loss costs](decisions/handover.md)
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)
 - [Keeping history](decisions/history.md)
-- [Events are the history's records, dealt off the applier](decisions/events.md)
 - [Knowing that hosts have fallen behind](decisions/host-lag.md) (partly superseded)
 - [Identity: who may speak, and how a machine gets in](decisions/identity.md)
 - [What a change revokes, grants and costs](decisions/impact.md)

@@ -26,7 +26,6 @@ A page describes the code as it was when the page was written. [The manual](../R
 A page is marked as superseded if its design has since been replaced, and it then links to its successor.
 The testers, reviewers and auditors that these pages mention were language models. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 
-[Two patches](unfinished/README.md) are built and not yet merged.
 
 After adding a page, run `journal/index.sh` to update this index.
 TEXT
