@@ -265,12 +265,14 @@ func (s *Scheduler) count(t *Ticket, n int) {
 	}
 }
 
-// mayStart keeps a tenant to its part of the window, and large requests to theirs.
+// fits keeps large requests to their part of the window.
+func (s *Scheduler) fits(tenant *node) bool {
+	return !tenant.next.large() || s.window.large < min(s.window.whole, restWindow)
+}
+
+// mayStart also keeps a tenant to its part.
 func (s *Scheduler) mayStart(tenant *node) bool {
-	if tenant.next.large() && s.window.large >= min(s.window.whole, restWindow) {
-		return false
-	}
-	return tenant.load < ownWindow || tenant.load < s.window.own(s.usage.tenants[id.Tenant(tenant.name)])+s.load()/8
+	return s.fits(tenant) && (tenant.load < ownWindow || tenant.load < s.window.own(s.usage.tenants[id.Tenant(tenant.name)])+s.load()/8)
 }
 
 // startNext starts the request whose turn it is, or parks its flow if it lacks credit or the slot. It reports whether there was one.
@@ -281,6 +283,9 @@ func (s *Scheduler) startNext(now time.Time) bool {
 	urgent, ordinary := s.urgent.next(s.mayStart), s.ordinary.next(s.mayStart)
 	if s.window.slowGrants && s.ordinary.all.load >= ownWindow {
 		ordinary = nil // a grant is of use only once its host has every change before it
+	}
+	if urgent == nil && ordinary != nil && len(s.ordinary.all.turns) > ownWindow/requestCost {
+		urgent = s.urgent.next(s.fits) // many wait to fill the window anyway, so a tenant's part would only cost revocations their turns
 	}
 	t, passed := cmp.Or(urgent, ordinary), 0
 	switch {

@@ -96,3 +96,20 @@ func TestAControllerThatLagsTheLeaderAddsNoQueueToItsLag(t *testing.T) {
 		want(t, "all", all, len(all.refused) == 0 && p99(all.served) < lag+timing.Retry)
 	})
 }
+
+// They are a second of the log's work, beside three of grants, and get two turns in three.
+func TestABusyTenantsRevocationsKeepTheirTurnsInABacklog(t *testing.T) {
+	t.Parallel()
+	const capacity = 5 * peak
+	simulate(t, capacity, func(t *testing.T, p *plant) {
+		p.perHostEdit = 0
+		p.commit.Store(int64(50 * time.Millisecond))
+		p.SetLeader(2)
+		p.write(Request{}, new(tally))
+		grants := p.offer(30*capacity, timing.Retry, func() Request { r := p.kestrel(); r.Revokes, r.Hosts = false, 1; return r })
+		busy := p.offer(10*capacity, timing.Retry, always(Request{Tenant: 10_000, Edits: 1, Hosts: 1, Revokes: true}))
+		p.all.Wait()
+		want(t, "the grants", grants, len(grants.refused) == 0)
+		want(t, "the revocations", busy, len(busy.refused) == 0 && p99(busy.served) < 7*time.Second/4)
+	})
+}
