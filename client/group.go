@@ -58,7 +58,13 @@ func textOrNumber(b []byte, text *string) error {
 	return json.Unmarshal(b, text)
 }
 
-// Rule allows flows between a group's members and a peer: one of CIDR, PeerGroup, PeerList and PeerDNS.
+// Service is something of the cloud's own that a rule can let VMs call.
+type Service string
+
+// ServiceAPI is this API, for which a VM has the endpoint 169.254.1.1:443.
+const ServiceAPI Service = "api"
+
+// Rule allows flows between a group's members and a peer: one of CIDR, PeerGroup, PeerList, PeerDNS and PeerService.
 type Rule struct {
 	ID        RuleID    `json:"id,omitempty" doc:"Ignored in requests, so a rule that was read can be sent back."`
 	Direction Direction `json:"direction" enum:"ingress,egress"`
@@ -71,6 +77,8 @@ type Rule struct {
 	PeerName  string    `json:"peer_name,omitempty" doc:"The peer group's present name. Ignored in requests."`
 	PeerList  string    `json:"peer_list,omitempty" doc:"The name of an address list of the same tenant."`
 	PeerDNS   string    `json:"peer_dns,omitempty" doc:"For egress: a DNS name, or *. and a name for all those beneath it." example:"*.pypi.org"`
+
+	PeerService Service `json:"peer_service,omitempty" enum:"api" doc:"For egress on tcp/443: this API, which VMs call at 169.254.1.1. No other peer includes it."`
 
 	Description *string `json:"description,omitempty" doc:"No part of the rule's identity. Adding a rule that exists sets this, unless it is absent."`
 	// Term is no part of its identity either. Adding a rule that exists sets it, so one that is added with none no longer expires.

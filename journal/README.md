@@ -15,6 +15,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
 - [A host is sent, reconciles and reports only the VMs that changed](decisions/amendments.md)
 - [The operator's own certificate](decisions/api-certificate.md)
+- [A VM calls the API through its host](decisions/api-from-vms.md)
 - [The API and its client](decisions/api.md)
 - [What applying a change costs](decisions/apply-cost.md)
 - [What a token may do](decisions/authority.md)

@@ -168,9 +168,13 @@ func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all
 	}
 	for member, r := range t.rulesOf(self) {
 		f, sure, possible := t.matched(r.key.Rule, peer)
+		f[3].hi = apiName - 1
 		switch {
 		case r.key.Direction != d:
 		case (r.key.list != "" || r.key.names != "") && peer != nil: // Neither holds a VM.
+		case r.key.names == domain.API:
+			f[2], f[3] = span{uint32(policy.ServiceAddr), uint32(policy.ServiceAddr)}, span{apiName, apiName}
+			all = append(all, way{f, []condition{member, r.condition}})
 		case r.key.names != "":
 			f[3] = t.namesOf(r.key.names)
 			all = append(all, way{f, []condition{member, r.condition}})
@@ -350,6 +354,8 @@ func (t *timeline) describeFlow(f flows, from, to *endpoint) string {
 	}
 	if name := int(f[3].lo); name > 0 && name <= len(t.patterns) {
 		outside.name = domain.Mark + string(t.patterns[name-1])
+	} else if f[3].lo == apiName {
+		outside.name = domain.API.PeerName()
 	}
 	return fmt.Sprintf("%s from %s to %s", traffic, cmp.Or(from, outside).name, cmp.Or(to, outside).name)
 }

@@ -142,7 +142,10 @@ func (t *timeline) mayBe(a, b client.GroupID) bool {
 
 func (t *timeline) compile(r client.Rule) peerRule {
 	rule, peerName, _ := ruletext.Compile(r)
-	compiled := peerRule{Rule: rule, list: r.PeerList, names: domain.Pattern(ruletext.DescribeNamed(rule, peerName).PeerDNS)}
+	compiled := peerRule{Rule: rule, list: r.PeerList}
+	if pattern, isDomain := domain.Named(peerName); isDomain {
+		compiled.names = pattern
+	}
 	if compiled.Peer = 0; r.PeerGroup != "" {
 		compiled.peer = t.group(r.PeerGroup)
 	}

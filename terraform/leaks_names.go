@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -9,6 +10,9 @@ import (
 
 // A DNS name may have any address, so names are a dimension of flows by themselves. Each pattern of a plan has a number there, which stands for
 // the names that no narrower one covers. A wildcard's number is followed by those beneath it, and zero is for a flow with no name.
+
+// apiName is the number of domain.API, which not even a rule for anywhere covers.
+const apiName = math.MaxUint32
 
 func compareFromTheRoot(a, b domain.Pattern) int {
 	x, y := strings.Split(string(a), "."), strings.Split(string(b), ".")

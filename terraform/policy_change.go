@@ -90,7 +90,7 @@ func (t *tenantPicture) aspectsOf(description string, rules []client.Rule, membe
 		}
 		rule, peerName, _ := ruletext.Compile(r)
 		plain := ruletext.DescribeNamed(rule, peerName)
-		if name := t.nameOf[plain.PeerGroup]; plain.PeerList+plain.PeerDNS == "" && (name != "" || peerName != "") {
+		if name := t.nameOf[plain.PeerGroup]; plain.PeerList+plain.PeerDNS+string(plain.PeerService) == "" && (name != "" || peerName != "") {
 			plain.CIDR, plain.PeerGroup = "", client.GroupID(name+peerName)
 		}
 		line := ruletext.Format(plain)

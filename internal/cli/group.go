@@ -20,6 +20,7 @@ const ruleHelp = `A rule is "ingress TRAFFIC from PEER" or "egress TRAFFIC to PE
 TRAFFIC is tcp/443, udp/5000-5100, tcp (all ports), icmp, icmp/8, any, or ip/47 for another IP protocol.
 PEER is a group, an address list such as @office, an address, or a network such as 0.0.0.0/0.
 For egress it may also be a DNS name, as dns:api.github.com, or all those beneath one, as "dns:*.pypi.org".
+"egress tcp/443 to service:api" lets VMs call this API, at 169.254.1.1.
 A rule may end in "until 2030-03-01T14:00:00Z".
 Several rules make one atomic change.`
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 // publicCertificate keeps the operator's certificate parsed, from one handshake to the next.
@@ -33,7 +34,7 @@ func (p *publicCertificate) of(st *store.View) (*tls.Certificate, error) {
 	return p.parsed, nil
 }
 
-func (c *controller) apiTLS() *tls.Config {
+func (c *controller) apiTLS(as *pki.ControllerCredentials) *tls.Config {
 	var public publicCertificate
-	return c.Node.APITLS(func() (*tls.Certificate, error) { return public.of(c.replica.State()) })
+	return as.APITLS(func() (*tls.Certificate, error) { return public.of(c.replica.State()) })
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -62,6 +63,7 @@ type controller struct {
 	questions      *names.Pacer
 	namingGroups   singleflight.Group
 	api            *api.Server
+	vmCalls        *frame.VMCalls
 	history        recorder
 	usage          *usage.Keeper
 	log            *consensus.Node
@@ -138,7 +140,7 @@ func newController(cfg Config) (*controller, error) {
 	if cfg.Record == nil {
 		cfg.Record = cfg.Node.Record
 	}
-	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), renewWanted: newSignal(), ahead: make(chan id.Host, 1)}
+	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), renewWanted: newSignal(), ahead: make(chan id.Host, 1), vmCalls: frame.NewVMCalls()}
 	doubted, err := cfg.Node.Doubt()
 	if err != nil {
 		return nil, err

@@ -59,6 +59,12 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 			}
 		},
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			wire.GatewayProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				conn.NetConn().(*turnConn).shaken()
+				if err := c.takeVMsCall(ctx, conn); err != nil {
+					c.Log.Debug("cannot take a VM's call to the API", "from", conn.RemoteAddr(), "err", err)
+				}
+			},
 			pki.RenewalProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 				conn.NetConn().(*turnConn).shaken()
 				if err := c.renewCertificate(ctx, conn); err != nil {

@@ -7,13 +7,17 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"net/http"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/vms"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 const (
@@ -65,11 +69,16 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, admit func() 
 	requests, endWaits := context.WithCancel(context.WithoutCancel(ctx))
 	defer endWaits()
 	go vms.EndLostConsoles(requests, c.api)
-	server := frame.NewServer(c.api, c.apiTLS())
-	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
-	server.BaseContext = func(net.Listener) context.Context { return requests }
-	failed := make(chan error, 1)
-	go func() { failed <- server.ServeTLS(c.api.Listen(l), "", "") }()
+	failed := make(chan error, 2)
+	serve := func(l net.Listener, as *pki.ControllerCredentials) *http.Server {
+		server := frame.NewServer(c.api, c.apiTLS(as))
+		server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
+		server.BaseContext = func(net.Listener) context.Context { return requests }
+		go func() { failed <- server.ServeTLS(c.api.Listen(l), "", "") }()
+		return server
+	}
+	server, forVMs := serve(l, c.Node.ControllerCredentials), serve(c.vmCalls, c.Node.KnownAs(policy.ServiceAddr.String()))
+	defer forVMs.Close()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serving the API: %w", err)
@@ -78,7 +87,11 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, admit func() 
 	defer time.AfterFunc(apiDrain, endWaits).Stop()
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiDrain+apiFarewell)
 	defer cancel()
-	_ = server.Shutdown(drain) // clients repeat elsewhere what is then cut off
+	var draining sync.WaitGroup
+	for _, each := range []*http.Server{server, forVMs} {
+		draining.Go(func() { _ = each.Shutdown(drain) }) // clients repeat elsewhere what is then cut off
+	}
+	draining.Wait()
 	return server.Close()
 }
 

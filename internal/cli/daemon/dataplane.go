@@ -35,9 +35,10 @@ type dataPlane struct {
 	kind        vm.Kind
 	filter      countingFilter
 	closeFilter func() error
-	// names is nil for VMs that can send no query.
-	names agent.NameServer
-	flows agent.FlowServer
+	// names and gateway are nil for VMs that can send no query, and make no call.
+	names   agent.NameServer
+	gateway agent.Gateway
+	flows   agent.FlowServer
 	// openDriver also returns what closes it.
 	openDriver func() (driver.Driver, func(), error)
 }
@@ -136,7 +137,7 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
 	})
 	f = userspace.Serve(tunnelConn{tunnel, outlet.NewQueue(tunnel)}, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
-	return dataPlane{vm.Processes, f, f.Close, nil, flows.New(flows.Config{Filter: f, Now: boottime.Now, Log: log}), func() (driver.Driver, func(), error) {
+	return dataPlane{vm.Processes, f, f.Close, nil, nil, flows.New(flows.Config{Filter: f, Now: boottime.Now, Log: log}), func() (driver.Driver, func(), error) {
 		return driver.Metered(d, f, h.DataDir(), log), func() { d.Close() }, nil
 	}}, nil
 }

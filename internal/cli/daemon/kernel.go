@@ -22,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
 	"github.com/palisade-cloud/palisade/internal/host/flows"
 	"github.com/palisade-cloud/palisade/internal/host/flows/portlog"
+	"github.com/palisade-cloud/palisade/internal/host/gateway"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/resolver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -55,7 +56,7 @@ func openKernel(h *node.Host, flags dataPlaneFlags, log *slog.Logger, kind vm.Ki
 	names := resolver.New(resolver.Config{Network: f, Upstream: upstream, File: filepath.Join(h.DataDir(), "names"), Log: log})
 	ports := portlog.Open(filepath.Join(dir, "port-log"), portlog.Standard) // It is not among the agent's data, which it can do without.
 	seen := flows.New(flows.Config{Filter: f, Ports: ports, NATAddr: f.NATAddr(), Now: boottime.Now, Log: log})
-	return dataPlane{kind, f, f.Close, names, seen, func() (driver.Driver, func(), error) {
+	return dataPlane{kind, f, f.Close, names, gateway.New(f, log), seen, func() (driver.Driver, func(), error) {
 		d, err := openDriver(h, f)
 		if err != nil {
 			return nil, nil, err

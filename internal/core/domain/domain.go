@@ -15,6 +15,12 @@ const Mark = "dns:"
 // It is in lower case, and has no final dot.
 type Pattern string
 
+// API is the peer by which a rule names the cluster's own API. It is held and sent as any pattern is, and covers no DNS name.
+const API Pattern = ServiceMark + "api"
+
+// ServiceMark begins such a peer, which has no Mark before it.
+const ServiceMark = "service:"
+
 const (
 	wildcard = "*."
 	// MaxLength and maxLabel are those of RFC 1035.
@@ -24,6 +30,23 @@ const (
 	// MostCovering is that bound.
 	MostCovering = 1 + MaxWildcardLabels
 )
+
+// PeerName is how a rule names the pattern.
+func (p Pattern) PeerName() string {
+	if p == API {
+		return string(p)
+	}
+	return Mark + string(p)
+}
+
+// Named undoes PeerName, and reports false for any other peer.
+func Named(peerName string) (Pattern, bool) {
+	if peerName == string(API) {
+		return API, true
+	}
+	pattern, is := strings.CutPrefix(peerName, Mark)
+	return Pattern(pattern), is && Pattern(pattern) != API
+}
 
 // IsWildcard reports whether the pattern covers more than one name.
 func (p Pattern) IsWildcard() bool { return strings.HasPrefix(string(p), wildcard) }
@@ -108,7 +131,7 @@ func NameOf(text string) Name {
 	for i := len(dots) - 1; i >= 0 && len(n.Covering) < MostCovering; i-- {
 		n.Covering = append(n.Covering, Pattern("*"+text[dots[i]:]).Digest())
 	}
-	if Pattern(text).IsWildcard() { // A guest may ask for that very label, and its digest must not pass for a name's own.
+	if Pattern(text).IsWildcard() || Pattern(text) == API { // A guest may ask for that very label, and its digest must not pass for a name's own.
 		n.Covering[0] = Pattern(`\` + text).Digest()
 	}
 	return n

@@ -46,3 +46,14 @@ func TestOnlyOneSpellingIsAPattern(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNameAndNoOtherPeerPassesForTheAPI(t *testing.T) {
+	if slices.Contains(NameOf("Service:API.").Covering, API.Digest()) {
+		t.Error("a query has the API's digest")
+	}
+	for peer, want := range map[string]bool{"service:api": true, "dns:service:api": false, "service:dns": false, "api": false} {
+		if p, is := Named(peer); (is && p == API) != want {
+			t.Errorf("%s is %q, %v", peer, p, is)
+		}
+	}
+}

@@ -17,7 +17,7 @@ import (
 )
 
 // Server is the address at which every VM finds its host's resolver.
-const Server policy.Addr = 169<<24 | 254<<16 | 1<<8 | 1
+const Server = policy.ServiceAddr
 
 // Zone holds the names of VMs, and groupZone those of groups.
 const Zone, groupZone = "internal.", "group." + Zone

@@ -34,7 +34,7 @@ func (t *Table) MayAllow(d Direction, own, peer Addr, proto Proto, port uint16, 
 	})
 	matches := func(p *packedRule) bool {
 		r := p.unpack()
-		return (r.Peer == 0 || peerGroups[r.Peer]) && r.Matches(d, proto, port, peer, []id.Group{r.Peer})
+		return (r.Peer == 0 && peer != ServiceAddr || peerGroups[r.Peer]) && r.Matches(d, proto, port, peer, []id.Group{r.Peer})
 	}
 	for name := range ownGroups {
 		g := t.groups.Get(name)

@@ -101,6 +101,7 @@ func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 	if toVM == 0 {
 		to, ingress, listed = binding{}, 0, t.entriesOf(room[:0], f.To.Addr)
 		s.naming, s.byName = f.Naming, t.domains != nil && (f.Answers != nil || f.Asked != nil)
+		s.toService = f.To.Addr == ServiceAddr
 	}
 	for reached := id.Forever; reached > s.floor; reached = max(egress, ingress) {
 		s.rewind(&from, reached)
@@ -133,6 +134,7 @@ type sweep struct {
 	masqueraded   bool
 	naming        Naming
 	byName        bool // a domain may match
+	toService     bool // only domain.API may
 	effort, limit int
 	// formsSince is when the forms began with which each side was last extended.
 	formsSince [Egress + 1]id.Version
@@ -162,7 +164,11 @@ func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peer
 	newForms := atHead || reached <= s.formsSince[d]
 	s.formsSince[d] = max(own.since(), peer.since(), outside.since)
 	try := func(p *packedRule, from id.Version) {
-		if r := p.unpack(); r.Matches(d, s.proto, s.port, peerAddr, peerGroups) && (!s.masqueraded || r.AdmitsAnyone()) {
+		if r := p.unpack(); s.toService {
+			if s.allowsService(&r) {
+				reached = min(reached, max(from, joined))
+			}
+		} else if r.Matches(d, s.proto, s.port, peerAddr, peerGroups) && (!s.masqueraded || r.AdmitsAnyone()) {
 			if r.Peer != 0 && outside.len > 0 {
 				from = max(from, outside.joined[slices.Index(peerGroups, r.Peer)])
 			} else if r.Peer != 0 {

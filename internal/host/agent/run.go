@@ -28,7 +28,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Peers, Certificate, Names, Flows, Tally, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Peers, Certificate, Names, Gateway, Flows, Tally, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -49,9 +49,10 @@ type Config struct {
 	Socket Socket
 	Log    *slog.Logger
 
-	Names NameServer
-	Flows FlowServer
-	Tally Tally
+	Names   NameServer
+	Gateway Gateway
+	Flows   FlowServer
+	Tally   Tally
 	// Resolvers are those to which Names forwards.
 	Resolvers []policy.Addr
 	// Addresses lists, in order, all those at which the host may answer other machines.
@@ -130,6 +131,7 @@ func Run(ctx context.Context, cfg Config) error {
 	d.keepTally()
 	d.transfers.Go(d.keepSaved)
 	d.serveNames()
+	d.serveGateway()
 	d.serveFlows()
 	err := d.runVMs(ctx)
 	if ctx.Err() != nil && d.HostStops != nil && d.HostStops() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // ControllerCredentials are a controller's side of every link. Its key and certificate live only in
@@ -46,6 +47,11 @@ func (c *ControllerCredentials) certificate() (*tls.Certificate, error) {
 		c.cert = cert
 	}
 	return c.cert, nil
+}
+
+// KnownAs returns the same controller's credentials for clients that have other names for it, and must not learn its own.
+func (c *ControllerCredentials) KnownAs(names ...string) *ControllerCredentials {
+	return &ControllerCredentials{authority: c.authority, self: c.self, names: names}
 }
 
 // alsoFor returns credentials that cover further names.
@@ -107,7 +113,7 @@ func (c *ControllerCredentials) HostsTLS() *tls.Config {
 		_, _, err := PeerHost(conn)
 		return err
 	})
-	config.NextProtos = []string{RenewalProtocol}
+	config.NextProtos = []string{RenewalProtocol, wire.GatewayProtocol}
 	return config
 }
 

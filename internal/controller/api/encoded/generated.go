@@ -1138,6 +1138,7 @@ func (e *encoder) appendRule(b []byte, v *client.Rule) []byte {
 		PeerName    string
 		PeerList    string
 		PeerDNS     string
+		PeerService client.Service
 		Description *string
 		client.Term
 	}(*v) // If this does not compile, run go generate in this folder.
@@ -1199,6 +1200,11 @@ func (e *encoder) appendRule(b []byte, v *client.Rule) []byte {
 	if v.PeerDNS != "" {
 		b = append(b, `"peer_dns":`...)
 		b = appendString(b, v.PeerDNS)
+		b = append(b, ',')
+	}
+	if v.PeerService != "" {
+		b = append(b, `"peer_service":`...)
+		b = appendString(b, v.PeerService)
 		b = append(b, ',')
 	}
 	if v.Description != nil {

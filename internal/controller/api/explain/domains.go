@@ -20,6 +20,9 @@ import (
 
 // namedEnd reads an end such as dns:api.github.com.
 func namedEnd(field, ref string) (_ end, isName bool, _ error) {
+	if fold.Text(ref) == domain.API.PeerName() {
+		return end{addr: policy.ServiceAddr}, true, nil
+	}
 	if !strings.HasPrefix(fold.Text(ref), domain.Mark) {
 		return end{}, false, nil
 	}
@@ -37,8 +40,10 @@ func namedEnd(field, ref string) (_ end, isName bool, _ error) {
 
 // covers is policy.Rule.Matches, for an end and its groups.
 func (q *question) covers(r *policy.Rule, d policy.Direction, peer end, peerGroups []id.Group) bool {
-	if held := q.st.FindDomain(r.Peer); held != nil && len(peer.covering) > 0 && slices.Contains(peer.covering, held.Pattern.Digest()) {
+	if held := q.st.FindDomain(r.Peer); held != nil && slices.Contains(q.coveringOf(peer), held.Pattern.Digest()) {
 		peerGroups = []id.Group{r.Peer}
+	} else if q.toService() {
+		return false
 	}
 	return r.Matches(d, q.proto, q.port, peer.addr, peerGroups) && (r.AdmitsAnyone() || !peer.masqueraded && (peer.name == "" || r.Peer != 0))
 }

@@ -37,7 +37,7 @@ func (s routes) explain(ctx context.Context, in *struct {
 	frame.InTenant
 	InPast
 	From    string `query:"from" required:"true" doc:"The initiator: a VM or an IPv4 address."`
-	To      string `query:"to" required:"true" doc:"The responder: a VM, an IPv4 address, or dns: and a DNS name."`
+	To      string `query:"to" required:"true" doc:"The responder: a VM, an IPv4 address, dns: and a DNS name, or service:api."`
 	Traffic string `query:"traffic" required:"true" example:"tcp/443"`
 }) (*frame.Reply[client.Explanation], error) {
 	proto, port, bad := ruletext.ParseFlow(in.Traffic)

@@ -29,8 +29,10 @@ func (q *question) answer(s *frame.Server) (out client.Explanation, holdUp strin
 		holdUp = cmp.Or(holdUp, q.arrival.hinder(s, &out))
 	}
 	out.InForce = holdUp == "" && len(out.Obstacles) == 0
-	q.noteRoute(&out)
-	q.noteLimits(&out)
+	if !q.toService() {
+		q.noteRoute(&out)
+		q.noteLimits(&out)
+	}
 	return out, holdUp
 }
 
@@ -44,7 +46,7 @@ func (q *question) hinder(s *frame.Server, out *client.Explanation) (holdUp stri
 			q.noteVM(out, e, q.st.Seen(e.vm, s.Backend.Sightings()))
 		}
 	}
-	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
+	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 && !q.toService() {
 		q.noteNAT(out)
 	}
 	if q.st.Clock().Stopped != 0 {
@@ -136,5 +138,5 @@ func (q *question) lately(table *policy.Table, d policy.Direction, self, peer en
 		return allowed || q.owns(self.addr) // it may just have been detached
 	}
 	return (self.vm == nil || q.barred(d, self) == policy.Allow) && !q.surelyBlocked(d, self, peer) &&
-		table.MayAllow(d, self.addr, peer.addr, q.proto, q.port, peer.covering...)
+		table.MayAllow(d, self.addr, peer.addr, q.proto, q.port, q.coveringOf(peer)...)
 }

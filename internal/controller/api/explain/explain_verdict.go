@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -30,7 +31,7 @@ func (q *question) judge() (out client.Explanation) {
 	if q.arrival != nil && out.Ingress.Allowed {
 		q.judgeArrival(&out)
 	}
-	if out.Egress.Allowed && out.Ingress.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
+	if out.Egress.Allowed && out.Ingress.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 && !q.toService() {
 		q.masquerade(&out.Egress)
 	}
 	out.Allowed = out.Egress.Allowed && out.Ingress.Allowed
@@ -86,10 +87,11 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 				rule := view.Rule(q.st, g, r)
 				out.Matches = append(out.Matches, client.Match{Group: client.GroupID(g.ID.String()), GroupName: g.Name, Rule: rule})
 				reason := fmt.Sprintf("%s is in %s, which allows %s", self, g.Name, ruletext.Format(rule))
-				if r.Peer != 0 && rule.PeerDNS == "" {
+				if r.Peer != 0 && rule.PeerDNS == "" && rule.PeerService == "" {
 					reason += ", and " + q.membership(peer, r.Peer)
 				}
 				reasons = append(reasons, reason)
+			case q.toService():
 			case peer.name != "" && q.st.FindDomain(r.Peer) == nil: // Its addresses are not known.
 			case r.Matches(d, q.proto, q.port, r.CIDR.Addr, []id.Group{r.Peer}) && len(nearMisses) < view.NamedInProblem:
 				nearMisses = append(nearMisses, fmt.Sprintf("%s allows %s, which does not include %s", g.Name, ruletext.Format(view.Rule(q.st, g, r)), peer)+q.whyUnlisted(peer, r.Peer)+q.whyUnnamed(peer, r.Peer))
@@ -99,6 +101,9 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 	wanted := fmt.Sprintf("ingress %s from %s", q.traffic, peer)
 	if d == policy.Egress {
 		wanted = fmt.Sprintf("egress %s to %s", q.traffic, peer)
+	}
+	if q.toService() {
+		wanted = fmt.Sprintf("egress %s to %s", q.traffic, domain.API)
 	}
 	switch {
 	case len(reasons) > 0:
@@ -117,6 +122,9 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 // outsider judges an address that is not one of the tenant's VMs. A free pool
 // address and another tenant's get the same answer.
 func (q *question) outsider(d policy.Direction, self end) (allowed bool, reason string) {
+	if q.toService() {
+		return true, q.describeService()
+	}
 	if self.name != "" {
 		return true, fmt.Sprintf("%s is outside, so it needs no rule; an address of it that is closed or blocked stays so", self)
 	}
@@ -149,6 +157,9 @@ func (q *question) outsider(d policy.Direction, self end) (allowed bool, reason 
 
 // barred is the filter's verdict, before it reads any rule, on one end's part in the flow.
 func (q *question) barred(d policy.Direction, self end) policy.Verdict {
+	if q.toService() {
+		return policy.Allow
+	}
 	someVM := policy.End{VM: 1}
 	f := policy.Flow{From: someVM, To: self.policyEnd(), Proto: q.proto, Port: q.port}
 	if d == policy.Egress {

@@ -78,6 +78,9 @@ func (c *Caller) account() id.Tenant {
 }
 
 func (c *Caller) admit(who access, hasTenant bool) error {
+	if err := c.admitVM(who); err != nil {
+		return err
+	}
 	if who == Public {
 		return c.reserve()
 	}

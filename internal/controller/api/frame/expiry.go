@@ -19,7 +19,7 @@ func (c *Caller) makeRefusalFinal(err error) error {
 	var token *model.Token
 	s.Backend.Peek(func(st *store.View) { token = st.TokenWithHash(c.Hash) })
 	switch {
-	case token == nil:
+	case token == nil, c.VMsTenant() != 0 && c.VMsTenant() != token.Tenant:
 		return err
 	case token.Expired(s.Now()):
 	case token.Hash != c.Hash: // A link or a session has ended, and not its token.
@@ -55,6 +55,9 @@ func (c *Caller) TokenOf(st *store.View, orLink bool) (*model.Token, *client.Err
 	token := st.Authenticate(c.Hash, now.Time)
 	if token == nil && orLink {
 		token = st.AuthenticateLink(c.Hash, now.Time)
+	}
+	if own := c.VMsTenant(); own != 0 && (token == nil || token.Tenant != own) {
+		return nil, Fail(client.CodeUnauthorized, "", "the token is unknown, revoked or expired, or is not one of this VM's own tenant")
 	}
 	if token == nil {
 		return nil, unknownToken()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/arrival"
 )
 
@@ -54,6 +55,10 @@ func (l *intake) Accept() (net.Conn, error) {
 	l.server.Memory.NoteBeside(connectionCost)
 	shared.AfterClose(func() { l.server.Memory.NoteBeside(-connectionCost) })
 	c := &intakeConn{Conn: conn, shared: shared, arrivals: shared.Conn.(*arrival.Conn), intake: l}
+	if fromVM, is := c.arrivals.Conn.(*vmConn); is {
+		c.vmsTenant = fromVM.tenant
+		shared.Claim(share.Holder{Tenant: fromVM.tenant})
+	}
 	c.waste(handshakeTime)
 	return c, nil
 }
@@ -64,6 +69,8 @@ type intakeConn struct {
 	shared   *share.Conn
 	arrivals *arrival.Conn
 	intake   *intake
+	// vmsTenant is zero unless the connection is one of VMCalls.
+	vmsTenant id.Tenant
 	// uploading is set while all that the connection brings is one disk, which is only passed on.
 	uploading atomic.Bool
 	// urgent says that its last request, but for waits, took access away.

@@ -34,6 +34,8 @@ type connKey struct{}
 // holder keeps an operator apart from the tenant that it acts on, so that it can always reach a runaway.
 func (c *Caller) holder() share.Holder {
 	switch {
+	case c.Token == nil && c.VMsTenant() != 0:
+		return share.Holder{Tenant: c.VMsTenant()}
 	case c.Token == nil:
 		return share.Stranger(c.Request.RemoteAddr)
 	case c.Token.Role == model.RoleTenant:

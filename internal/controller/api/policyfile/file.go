@@ -139,7 +139,7 @@ func parseGroup(name, body *yaml.Node) (Group, *Error) {
 }
 
 // partKeys are those of a rule that is given part by part.
-var partKeys = []string{"direction", "protocol", "ports", "icmp_type", "icmp_code", "cidr", "peer_group", "peer_list", "peer_dns"}
+var partKeys = []string{"direction", "protocol", "ports", "icmp_type", "icmp_code", "cidr", "peer_group", "peer_list", "peer_dns", "peer_service"}
 
 func parseRule(n *yaml.Node) (r client.Rule, _ *Error) {
 	if n.Kind == yaml.ScalarNode {
@@ -196,6 +196,7 @@ func parseParts(n *yaml.Node, f map[string]*yaml.Node) (r client.Rule, err *Erro
 	targets := map[string]*string{
 		"direction": (*string)(&r.Direction), "protocol": (*string)(&r.Protocol), "ports": (*string)(&r.Ports),
 		"icmp_type": &icmpType, "icmp_code": &icmpCode, "cidr": &r.CIDR, "peer_group": (*string)(&r.PeerGroup), "peer_list": &r.PeerList, "peer_dns": &r.PeerDNS,
+		"peer_service": (*string)(&r.PeerService),
 	}
 	for _, key := range partKeys {
 		if *targets[key], err = scalar(f[key]); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -116,7 +117,7 @@ func (p *plan) reach(whole *policyfile.File) error {
 			if rule.PeerList != "" && !kept[spec.PeerName] {
 				return noListInFile(rule, whole)
 			}
-			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && rule.PeerDNS == "" && !kept[spec.PeerName] {
+			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && rule.PeerDNS == "" && rule.PeerService == "" && !kept[spec.PeerName] {
 				return atLine(rule.Line, frame.Fail(client.CodeInvalid, "", "the file has no group %.80q: add it, or change the rule", rule.PeerGroup))
 			}
 			after = append(after, spec)
@@ -267,7 +268,7 @@ func coversButForPorts(wide, narrow model.RuleSpec) bool {
 	case wide.PeerName != "":
 		return wide.PeerName == narrow.PeerName && w.Peer == n.Peer
 	case narrow.PeerName != "":
-		return w.CIDR.Bits == 0
+		return w.CIDR.Bits == 0 && narrowPattern != domain.API
 	}
 	return w.CIDR.Bits <= n.CIDR.Bits && w.CIDR.Contains(n.CIDR.Addr)
 }

@@ -34,6 +34,8 @@ func Parse(line string) (client.Rule, *Error) {
 	switch {
 	case strings.HasPrefix(peer, policy.ListMark):
 		r.PeerList = cmp.Or(ListName(peer), peer)
+	case strings.HasPrefix(peer, domain.ServiceMark):
+		r.PeerService = cmp.Or(serviceName(peer), domain.ServiceMark)
 	case strings.HasPrefix(peer, domain.Mark):
 		pattern, _ := ParsePattern(peer) // Compile refuses a bad one.
 		r.PeerDNS = cmp.Or(string(pattern), peer)
@@ -133,10 +135,13 @@ func FormatFlow(proto policy.Proto, port uint16) string {
 // Format writes a rule from Describe as a line that Parse reads. A peer group appears by name, if the rule carries that.
 func Format(r client.Rule) string {
 	peer := cmp.Or(r.PeerName, string(r.PeerGroup), r.CIDR)
-	if r.PeerList != "" {
+	switch {
+	case r.PeerList != "":
 		peer = policy.ListMark + r.PeerList
-	} else if r.PeerDNS != "" {
+	case r.PeerDNS != "":
 		peer = domain.Mark + r.PeerDNS
+	case r.PeerService != "":
+		peer = domain.ServiceMark + string(r.PeerService)
 	}
 	return fmt.Sprintf("%s %s %s %s", r.Direction, formatTraffic(r), linkOf(r.Direction), peer) + formatTerm(r.Term)
 }

@@ -17,6 +17,8 @@ func DescribeNamed(r policy.Rule, peerName string) client.Rule {
 	out := Describe(r)
 	if list, isList := strings.CutPrefix(peerName, policy.ListMark); isList {
 		out.CIDR, out.PeerGroup, out.PeerList = "", "", list
+	} else if peerName == domain.API.PeerName() {
+		out.CIDR, out.PeerGroup, out.PeerService = "", "", client.ServiceAPI
 	} else if pattern, isDomain := strings.CutPrefix(peerName, domain.Mark); isDomain {
 		out.CIDR, out.PeerGroup, out.PeerDNS = "", "", pattern
 	} else {

@@ -43,6 +43,8 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 		return r, "", err
 	}
 	switch group := fold.Text(in.PeerGroup); {
+	case in.PeerService != "":
+		peerName, err = compileService(in, &r)
 	case in.PeerDNS != "":
 		peerName, err = compileDomain(in, r.Direction)
 	case in.PeerList != "" && (group != "" || in.CIDR != ""):
@@ -55,6 +57,8 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 		err = wrong("peer_group", "%.80q is an address list: give its name as peer_list", group)
 	case strings.HasPrefix(group, domain.Mark):
 		err = wrong("peer_group", "%.80q is a DNS name: give it as peer_dns", group)
+	case strings.HasPrefix(group, domain.ServiceMark):
+		err = wrong("peer_group", "%.80q is a service: give it as peer_service", group)
 	case group != "" && in.CIDR != "":
 		err = wrong("cidr", "a rule has one peer: give cidr or peer_group, not both")
 	case group != "":
@@ -65,7 +69,7 @@ func Compile(in client.Rule) (r policy.Rule, peerName string, err *Error) {
 	case in.CIDR != "":
 		r.CIDR, err = ParseCIDR(in.CIDR)
 	default:
-		err = wrong("cidr", "the rule has no peer: give peer_group, peer_list, peer_dns, or cidr (0.0.0.0/0 means anywhere)")
+		err = wrong("cidr", "the rule has no peer: give peer_group, peer_list, peer_dns, peer_service, or cidr (0.0.0.0/0 means anywhere)")
 	}
 	return r, peerName, err
 }

@@ -60,12 +60,12 @@ func (s routes) find(ctx context.Context, name string) (rule *model.Token, known
 	if err := s.ReadFresh(ctx, func(st *store.View) { rule, begun = st.SignInRule(name), st.Ledger().Epoch() != 0 }); err != nil {
 		return nil, nil, err
 	}
-	switch now := s.Backend.Present(); {
+	switch now, own := s.Backend.Present(), frame.CallerOf(ctx).VMsTenant(); {
 	case !begun:
 		return nil, nil, frame.Starting()
 	case now.Guessed:
 		return nil, nil, frame.Fail(client.CodeUnavailable, "", "%s", model.NoTime)
-	case rule == nil || rule.Expired(now.Time):
+	case rule == nil || rule.Expired(now.Time) || own != 0 && own != rule.Tenant:
 		return nil, nil, frame.Fail(client.CodeNotFound, "rule", "there is no sign-in rule %.70q: ask the operator for the name of yours", name)
 	case rule.Suspended:
 		return nil, nil, refuse("the sign-in rule is suspended, since it may have been removed: the operator can resume it with `palisade review resume`")

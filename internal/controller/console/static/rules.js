@@ -12,10 +12,11 @@ export const traffic = (rule) => code(trafficText(rule));
 
 export const listRoute = (tenant, name) => path`/tenants/${tenant}/address-lists/${name}`;
 
-const peerText = (rule) => (rule.peer_dns ? `dns:${rule.peer_dns}` : rule.peer_list ? `@${rule.peer_list}` : (rule.cidr ?? rule.peer_name ?? rule.peer_group));
+const outsideName = (rule) => (rule.peer_service ? `service:${rule.peer_service}` : rule.peer_dns && `dns:${rule.peer_dns}`);
+const peerText = (rule) => outsideName(rule) ?? (rule.peer_list ? `@${rule.peer_list}` : (rule.cidr ?? rule.peer_name ?? rule.peer_group));
 
 export const peer = (tenant, rule) =>
-  rule.cidr || rule.peer_dns ? code(peerText(rule)) : link(rule.peer_list ? listRoute(tenant, rule.peer_list) : path`/tenants/${tenant}/groups/${rule.peer_group}`, peerText(rule));
+  rule.cidr || outsideName(rule) ? code(peerText(rule)) : link(rule.peer_list ? listRoute(tenant, rule.peer_list) : path`/tenants/${tenant}/groups/${rule.peer_group}`, peerText(rule));
 
 export const towards = (rule) => (rule.direction === "ingress" ? " from " : " to ");
 

@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -18,13 +17,10 @@ type Domain struct {
 }
 
 // PeerName is how a rule names the domain.
-func (d *Domain) PeerName() string { return domain.Mark + string(d.Pattern) }
+func (d *Domain) PeerName() string { return d.Pattern.PeerName() }
 
 // DomainNamed returns the pattern, if a rule's peer is one.
-func DomainNamed(peerName string) (_ domain.Pattern, isDomain bool) {
-	pattern, isDomain := strings.CutPrefix(peerName, domain.Mark)
-	return domain.Pattern(pattern), isDomain
-}
+func DomainNamed(peerName string) (_ domain.Pattern, isDomain bool) { return domain.Named(peerName) }
 
 // A quota allows up to MaxDomains.
 const defaultDomains, MaxDomains = 2000, 20_000
@@ -33,6 +29,12 @@ const defaultDomains, MaxDomains = 2000, 20_000
 func (q Quotas) DomainLimit() int { return *cmp.Or(q.Domains, new(defaultDomains)) }
 
 func (r *RuleSpec) checkDomain(p domain.Pattern) *Error {
+	if p == domain.API {
+		if !r.Rule.IsServiceTraffic() {
+			return Refuse(CodeInvalid, "peer_service", "the rule must be: egress tcp/%d to %s", policy.ServicePort, p)
+		}
+		return nil
+	}
 	if err := p.Check(); err != nil {
 		return Refuse(CodeInvalid, "peer_dns", "%.80q %v", p, err)
 	}

@@ -42,7 +42,7 @@ func (s *Txn) StoreDomain(diff model.Diff[model.Domain]) {
 }
 
 func (s *View) checkDomain(d *model.Domain) error {
-	if err := d.Pattern.Check(); err != nil {
+	if err := d.Pattern.Check(); err != nil && d.Pattern != domain.API {
 		return fmt.Errorf("the DNS name %.80q %w", d.Pattern, err)
 	}
 	return s.checkTenant(d.ID, d.Tenant)

@@ -52,6 +52,20 @@ func (f *Filter) ListenForQueries() (udp net.PacketConn, tcp net.Listener, err e
 	return udp, tcp, err
 }
 
+// ListenForCalls opens the socket at which VMs call the API.
+func (f *Filter) ListenForCalls() (l net.Listener, err error) {
+	err = f.wire(func() error {
+		if err := f.net.OpenResolver(f.instance.program); err != nil {
+			return err
+		}
+		return f.net.Resolver.Do(func() (err error) {
+			l, err = net.Listen("tcp4", policy.Endpoint{Addr: policy.ServiceAddr, Port: policy.ServicePort}.String())
+			return err
+		})
+	})
+	return l, err
+}
+
 // asker spares each query the reading of its room's header.
 type asker struct {
 	mapID uint32

@@ -37,11 +37,13 @@ func (p *program) searchDomains(own *form, floor *uint64) {
 		slot := p.function("find_answers", func() {
 			p.Return(bpf.Lookup[uint32](p.Builder, p.maps.Ports, func() { p.Return(0) }, or(layout.AnswersKey, &p.flow.from.vm)))
 		})
-		p.If(ne(slot, 0), func() {
+		p.If(either(ne(slot, 0), p.isToService()), func() {
 			opened, service := p.opened(), p.Var(&q.service)
 			p.walkDomains(own, floor, service, service, func(d *layout.Digest) {
-				k := bpf.LongKey{or(&p.flow.to.addr, shl(&d[0], 32)), or(&d[1], shl(&d[2], 32))} // a flow.AnswerKey
-				p.If(lt(&bpf.Lookup[layout.Answer](p.Builder, p.maps.Answers, p.Continue, slot, k).Until, opened), p.Continue)
+				p.If(p.isToService(), func() { p.continueUnlessAPI(d) }, func() {
+					k := bpf.LongKey{or(&p.flow.to.addr, shl(&d[0], 32)), or(&d[1], shl(&d[2], 32))} // a flow.AnswerKey
+					p.If(lt(&bpf.Lookup[layout.Answer](p.Builder, p.maps.Answers, p.Continue, slot, k).Until, opened), p.Continue)
+				})
 			})
 		})
 	})

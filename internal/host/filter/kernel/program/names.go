@@ -25,7 +25,7 @@ func (p *program) isWholeDNS(port *bpf.BE16) bpf.Cond {
 }
 
 func (p *program) isQuery() bpf.Cond {
-	return all(eq(&p.to.addr, gateway), eq(&p.inbound, 0), p.isWholeDNS(&p.dstPort))
+	return all(eq(&p.to.addr, gateway), eq(&p.inbound, 0), either(p.isWholeDNS(&p.dstPort), p.isWholeCall(&p.dstPort)))
 }
 
 // alias is layout.Alias.
@@ -75,10 +75,11 @@ func (p *program) fromResolver() *uint64 {
 		slot := p.Var(and(&p.ip.dst, layout.MaxRooms-1))
 		// The header is read first: if the alias still fits after that, no other room has had the slot meanwhile.
 		asker := p.Var(&pageOf[layout.RoomHeader](p, slot, 0).VM)
-		p.ReturnIf(either(not(p.isWholeDNS(&p.srcPort)), ne(p.alias(slot), &p.ip.dst)), packet.Unbound)
+		p.ReturnIf(either(not(either(p.isWholeDNS(&p.srcPort), p.isWholeCall(&p.srcPort))), ne(p.alias(slot), &p.ip.dst)), packet.Unbound)
 		p.must(p.enter(asker))
 		p.must(p.openTenant())
 		p.bindOwn(&p.to)
+		p.If(eq(&p.srcPort, policy.ServicePort), func() { p.must(p.judgeCall(&p.to)) })
 		p.translate(&p.ip.dst, &bpf.As[icmpError](&p.transport).ip.src, &p.to.addr)
 		p.setMACsToVM(&p.eth.to, &p.eth.from, &p.to.vm)
 		p.write(0, &p.eth, EthLen)

@@ -103,7 +103,10 @@ func Assemble(m *layout.Maps) asm.Instructions {
 		p.If(p.isARP(), func() { p.Return(p.answerARP()) })
 		p.finishFirst()
 		try(p.arrive())
-		p.If(p.isQuery(), func() { p.Return(p.toResolver()) })
+		p.If(p.isQuery(), func() {
+			p.If(p.isWholeCall(&p.dstPort), func() { try(p.judgeCall(&p.from)) })
+			p.Return(p.toResolver())
+		})
 		p.finishBeforeWrapping()
 		p.If(all(eq(&p.from.vm, 0), not(p.isLocal(&p.to))), func() { p.Return(p.send(p.address())) }) // The VM's other host judges it.
 		p.If(p.isFragment(), func() {

@@ -133,7 +133,7 @@ func (p *program) extend(side, floor *uint64, rules layout.Key, own, peer *form,
 	p.If(all(eq(&peerEnd.vm, 0), eq(&p.flow.masqueraded, 0)), p.joinLists)
 	p.Loop(len(own.groups), func(i *uint64) {
 		group := p.Var(bpf.Element(p.Builder, own.groups[:], i))
-		p.If(either(eq(group, 0), le(&q.reached, floor)), p.Break)
+		p.If(either(eq(group, 0), le(&q.reached, floor), p.isToService()), p.Break)
 		p.spend(groupEffort)
 		p.setJoined(own, i, floor)
 		p.search(&p.store, p.find(&p.store, or(rules, group))) // Within search, find would be one function too deep for Linux 6.1.
