@@ -249,9 +249,13 @@ func (h *Holder) SeemsDeaf(now time.Time, seats int) bool {
 
 // Refused takes the leader's refusal, which no witness should make up for. The host asks again at once
 // if the request lacked the leader's term, which it now has, or if it seemed deaf, which it is not.
+// The first refusal after a cut ends the back-off. A replica that was cut off too passes it on long before it can send the update that explains it.
 func (h *Holder) Refused(now, asked time.Time, newTerm bool) {
 	if !asked.After(h.timed) {
 		return
+	}
+	if now.Sub(h.timed) >= timing.Lease {
+		h.Due, h.tries = now.Add(timing.Retry), 0
 	}
 	if h.time(now, asked); h.doubted || newTerm {
 		h.doubted, h.Due = false, time.Time{}

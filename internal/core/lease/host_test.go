@@ -165,3 +165,27 @@ func TestAWitnessNeverReportsAVouchAsOlderThanItIs(t *testing.T) {
 		}
 	}
 }
+
+// The replica that it reaches first was cut off too, and sends no update.
+func TestAHostThatIsRefusedAfterACutSoonTriesAnotherReplica(t *testing.T) {
+	h, now := NewHolder(rand.New(rand.NewPCG(1, 1))), time.Unix(1e9, 0)
+	var last Attempt
+	for end := now.Add(3 * timing.Lease); h.Due.Before(end); {
+		now = later(now, h.Due)
+		last = h.Ask(now)
+	}
+	began, asks := now, 0
+	for ; now.Sub(began) < timing.Lease; asks++ {
+		h.Refused(now.Add(timing.Step), now, false)
+		if asks < 2 && h.Due.Sub(now) > 2*timing.Retry {
+			t.Errorf("after refusal %d it waits %v", asks, h.Due.Sub(now))
+		}
+		now = h.Due
+		if next := h.Ask(now); next.Replica != last.Replica+asks+1 {
+			t.Errorf("it asks replica %d after %d", next.Replica, last.Replica+asks)
+		}
+	}
+	if asks > 12 {
+		t.Errorf("it asks %d times in a lease, so refusals keep it from backing off", asks)
+	}
+}
