@@ -29,17 +29,19 @@ type hashed struct {
 
 func idOf(chunk []byte) chunkID { return chunkID{&chunk[0], len(chunk)} }
 
-// copiesIn finds the directory and the snapshots that are worth sharing among an answer's chunks.
+// copiesIn finds the directory, the snapshots and the segments of changes that are most worth sharing among an answer's chunks.
 func (s sums) copiesIn(now time.Time, p *wire.Pulled, chunks [][]byte) (copies []wire.Copy) {
 	shared := [][]byte{p.Directory}
 	for i := range p.Tenants {
-		shared = append(shared, p.Tenants[i].Snapshot)
+		shared = append(shared, p.Tenants[i].Snapshot, p.Tenants[i].Segment)
 	}
+	shared = slices.DeleteFunc(shared, func(b []byte) bool { return len(b) < wire.LeastCopy })
+	slices.SortStableFunc(shared, func(a, b []byte) int { return len(b) - len(a) })
+	shared = shared[:min(len(shared), wire.MaxCopies)]
 	end := 0
 	for _, chunk := range chunks {
 		end += len(chunk)
-		isChunk := func(b []byte) bool { return len(b) > 0 && idOf(b) == idOf(chunk) }
-		if len(chunk) >= wire.LeastCopy && len(copies) < wire.MaxCopies && slices.ContainsFunc(shared, isChunk) {
+		if slices.ContainsFunc(shared, func(b []byte) bool { return idOf(b) == idOf(chunk) }) {
 			copies = append(copies, wire.Copy{Start: end - len(chunk), End: end, Sum: s.of(now, chunk)})
 		}
 	}

@@ -5,7 +5,6 @@ package pulls
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +23,8 @@ type Source interface {
 	Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error)
 	// Rack returns a number for a host's rack, or zero if it names none. It must not block.
 	Rack(id.Host) uint64
+	// ServesRack reports whether this replica is the one to take the cold pulls of a host's rack. It must not block.
+	ServesRack(id.Host) bool
 	// Seated reports whether a host is a witness. It must not block.
 	Seated(id.Host) bool
 	// Trip is the usual time from an update to its acknowledgement.
@@ -74,8 +75,6 @@ type Server struct {
 	open   map[id.Host][]*transfer // oldest first
 	count  uint64                  // of all that have been opened
 	unread []*transfer
-	// places has the place in the queue of each rack that has lately had a cold pull.
-	places map[party]place
 	queues [Classes]queue
 	pace   pace
 	flight flight
@@ -92,9 +91,9 @@ type transfer struct {
 	id    wire.PullID
 	pull  *wire.Pull
 	class Class
-	// number counts the transfers. rank is the same, or for a cold one the number of its rack's first.
-	number, rank uint64
-	rack         rackID
+	// number counts the transfers.
+	number uint64
+	rack   rackID
 	// leads says that it is a witness's pull of changes or of the directory, which goes first in its class.
 	leads bool
 	// read says that a linearizable read has followed the first request. queued says that the latest turn has yet to be sent.
@@ -112,19 +111,6 @@ type transfer struct {
 	// copies are those that the answer lists, which were chosen at plannedAt.
 	copies    []wire.Copy
 	plannedAt time.Time
-}
-
-// place is kept from one cold pull to the next. A host that was cut off needs several in a row,
-// and would fall behind again each time that it queued behind its whole zone. Its rack shares the place, and so is served while its copies last.
-type place struct {
-	rank  uint64
-	since time.Time
-}
-
-// party is a rack, or a host that names none.
-type party struct {
-	rack rackID
-	host id.Host
 }
 
 // turn is the parts that one request asks for.
@@ -155,13 +141,11 @@ const (
 	mostReplies = 4096
 	// shortQueue is about as many cold pulls as keep a replica busy until waiting hosts ask again.
 	shortQueue = 64
-	// placeLife outlasts a zone's return, and keeps a host that pulls for ever from always going first.
-	placeLife = timing.MassFence
 )
 
 // New returns a Server with no pulls.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}, places: map[party]place{}, sums: sums{}, racks: racks{map[rackCopy]lender{}, map[rackID]*transfer{}}}
+	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}, sums: sums{}, racks: racks{map[rackCopy]lender{}, map[rackID]*transfer{}}}
 	for class, salt := range cfg.Salts {
 		s.senders[class].sealer.Salt = salt
 	}
@@ -211,10 +195,12 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	case t == nil && q.Pull == nil:
 		s.reply(back, q, wire.Forgotten, 0)
 		return
+	case t == nil && q.ForRack && !s.cfg.Source.ServesRack(back.to.host):
+		return
 	case t == nil && q.Elsewhere && len(s.queues[Cold].waiting)+len(s.unread) >= shortQueue:
 		return
 	case t == nil:
-		t = s.begin(now, back, q)
+		t = s.begin(back, q)
 	}
 	t.heard, t.way = now, back
 	switch {
@@ -234,28 +220,17 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	}
 }
 
-func (s *Server) begin(now time.Time, back way, q *wire.PullRequest) *transfer {
+func (s *Server) begin(back way, q *wire.PullRequest) *transfer {
 	host := back.to.host
 	if len(s.open[host]) == perHost {
 		s.close(s.open[host][0])
 	}
 	s.count++
-	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rank: s.count, rack: rackID(s.cfg.Source.Rack(host))}
+	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rack: rackID(s.cfg.Source.Rack(host))}
 	t.leads = (t.class == Urgent || q.Pull.Directory) && s.cfg.Source.Seated(host)
-	if t.class == Cold {
-		t.rank = s.placeOf(now, party{t.rack, host}).rank
-	}
 	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
 	s.cfg.WantRead()
 	return t
-}
-
-func (s *Server) placeOf(now time.Time, p party) place {
-	if p.rack != 0 {
-		p.host = 0
-	}
-	s.places[p] = cmp.Or(s.places[p], place{s.count, now})
-	return s.places[p]
 }
 
 func (s *Server) close(t *transfer) {
@@ -311,7 +286,6 @@ func (s *Server) sweep(now time.Time) {
 	}
 	s.sweptAt = now
 	s.racks.forget(now)
-	maps.DeleteFunc(s.places, func(_ party, p place) bool { return now.Sub(p.since) > placeLife })
 	for _, list := range s.open {
 		for _, t := range slices.Clone(list) {
 			if now.Sub(t.heard) > timing.Lease {
@@ -348,7 +322,7 @@ func inTurn(a, b *transfer) int {
 	case b.leads && !a.leads:
 		return 1
 	case a.class == Cold:
-		return cmp.Or(cmp.Compare(min(b.sent, 1), min(a.sent, 1)), cmp.Compare(a.rank, b.rank), cmp.Compare(a.number, b.number))
+		return cmp.Or(cmp.Compare(min(b.sent, 1), min(a.sent, 1)), cmp.Compare(a.number, b.number))
 	}
 	return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(a.number, b.number))
 }

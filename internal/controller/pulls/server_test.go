@@ -37,6 +37,7 @@ func newRig(snapshotSize int) *rig {
 
 func (*rig) LinkKey(h id.Host) (wire.Key, error) { return wire.Key{}.ForAsker(h), nil }
 func (r *rig) Rack(h id.Host) uint64             { return uint64(h / max(r.rackSize, 1)) }
+func (r *rig) ServesRack(h id.Host) bool         { return r.Rack(h)%2 == 0 }
 func (r *rig) Seated(h id.Host) bool             { return h == r.witness }
 func (r *rig) Trip() time.Duration               { return r.trip }
 
@@ -274,16 +275,12 @@ func TestChangesWaitForNoSnapshot(t *testing.T) {
 	}
 }
 
-func TestAColdHostKeepsItsPlaceForItsNextPull(t *testing.T) {
+func TestOnlyARacksReplicaTakesAPullThatAllAreAskedFor(t *testing.T) {
 	r := newRig(10)
-	r.ask(1, true, 1, fullWindow)
-	r.readAndSend(timing.Retry)
-	r.ask(1, true, 2)
-	r.pull++
-	for _, h := range []id.Host{2, 3, 1} {
-		r.ask(h, true, 1, fullWindow)
+	for h := range id.Host(4) {
+		r.request(h+1, &wire.PullRequest{ID: 1, Turn: 1, Spans: []wire.Span{fullWindow}, Pull: &wire.Pull{Cold: true}, ForRack: true})
 	}
-	if got := hostsOf(r.readAndSend(timing.Retry)); !slices.Equal(got, []id.Host{1, 2, 3}) {
-		t.Errorf("hosts were served in the order %v", got)
+	if got := hostsOf(r.readAndSend(timing.Retry)); !slices.Equal(got, []id.Host{2, 4}) {
+		t.Errorf("it served hosts %v", got)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -19,12 +20,16 @@ func (r *Replica) catchups(ledger *rollout.Ledger, h *hostCopy, p *wire.Pull) (l
 		if !holds {
 			continue
 		}
-		c := h.feeds[i].catchup(ledger, h.Host, l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
+		t := h.feeds[i].asOf(ledger)
+		c := h.feeds[i].catchup(ledger, t, h.Host, l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
 		if len(p.Tenants) > 1 && (c.Size() > r.smallPull() && (!p.Cold || l.Head == 0) || c.From != 0 && edits > p.Stride) {
 			continue
 		}
 		if c.From != 0 {
 			edits += c.Size()
+		}
+		if c.From != 0 && p.Cold && h.Rack != "" {
+			t.cutSegment(&c, r.cfg.MaxUpdate/2)
 		}
 		list = append(list, c)
 	}
@@ -38,33 +43,55 @@ func (r *Replica) smallPull() int { return max(r.cfg.MaxUpdate, wire.PartSize) }
 const longBacklog = 8
 
 // catchup continues from a host's head of the tenant, unless a snapshot is the only way or the shorter one.
-func (f *tenantFeed) catchup(l *rollout.Ledger, h *rollout.Host, head id.Version, stride, long int) wire.Catchup {
-	t, slot := f.asOf(l), h.Slot()
+func (f *tenantFeed) catchup(l *rollout.Ledger, t *tenantLog, h *rollout.Host, head id.Version, stride, long int) wire.Catchup {
+	slot := h.Slot()
 	if head == 0 || head < t.base {
 		return f.whole(l, h)
 	}
-	if backlog := t.bytesFor(slot, head, id.Forever); backlog > long {
+	c := t.changesFor(slot, head, l.Version(), stride)
+	backlog := c.Size()
+	if c.To < l.Version() {
+		backlog = t.bytesFor(slot, head, id.Forever)
+	}
+	if backlog > long {
 		if whole := f.whole(l, h); whole.Size() < backlog {
 			return whole
 		}
 	}
-	common := t.since(head)
-	c := wire.Catchup{Tenant: t.tenant, From: head, To: min(l.Version(), policy.Fitting(common, stride))}
+	return c
+}
+
+// changesFor returns a host's changes after its head and up to the newest version, or as many as fit its stride.
+func (t *tenantLog) changesFor(slot int32, head, newest id.Version, stride int) wire.Catchup {
+	c := wire.Catchup{Tenant: t.tenant, From: head, Common: t.since(head)}
+	c.To = min(newest, policy.Fitting(c.Common, stride))
 	first := sort.Search(len(t.locals), func(i int) bool { return t.locals[i].version > head })
 	for _, change := range t.locals[first:] {
-		if len(c.Local) > 0 && len(c.Local)+change.SizeFor(slot) > stride {
-			c.To = min(c.To, change.version-1)
-		}
 		if change.version > c.To {
 			break
 		}
-		c.Local = change.Append(c.Local, slot)
+		had := len(c.Local)
+		if c.Local = change.Append(c.Local, slot); had > 0 && len(c.Local) > stride {
+			c.To = change.version - 1
+		}
 	}
-	c.Common, c.Floor = common, min(t.floor, c.To)
-	if c.To < l.Version() {
-		c.Common, c.Local = policy.Until(common, c.To), policy.Until(c.Local, c.To)
+	if c.Floor = min(t.floor, c.To); c.To < newest {
+		c.Common, c.Local = policy.Until(c.Common, c.To), policy.Until(c.Local, c.To)
 	}
 	return c
+}
+
+// segmentBits says how finely a segment's ends are cut: at multiples of a power of two that is an eighth to a sixteenth of the versions that its host lacks.
+const segmentBits = 4
+
+// cutSegment moves most of a catchup's common changes into its Segment, if that then has so many bytes.
+// Hosts that were cut off together, and return together, are sent the same one, and so can lend it to each other.
+func (t *tenantLog) cutSegment(c *wire.Catchup, least int) {
+	within := id.Version(1)<<max(bits.Len64(uint64(c.To-c.From))-segmentBits, 0) - 1
+	from, to := t.since(max(c.From&^within, t.base)), len(t.since(c.To&^within))
+	if moved := len(t.since(c.From)) - to; moved >= least {
+		c.Segment, c.Common = slices.Clip(from[:len(from)-to]), c.Common[moved:]
+	}
 }
 
 // whole is the snapshot that the tenant's hosts share, and the changes since.

@@ -60,6 +60,12 @@ func (r *Replica) Rack(host id.Host) uint64 {
 	return 0
 }
 
+// ServesRack divides the racks among the replicas that keep up, whatever their zones: a whole zone may be returning. It takes no lock.
+func (r *Replica) ServesRack(host id.Host) bool {
+	h, live := r.newest.Load().hosts.Get(host), r.orders.Load().Live
+	return h == nil || len(live) == 0 || senders{Live: live}.of(h.rackHash, "") == r.cfg.Self
+}
+
 // Seated reports whether a host is a witness whose word a fence may wait for. It takes no lock.
 func (r *Replica) Seated(host id.Host) bool { return r.State().Ledger().Seated(host) }
 

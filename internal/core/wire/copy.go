@@ -27,8 +27,8 @@ type Copy struct {
 const (
 	// MaxCopies is the most that an answer lists.
 	MaxCopies = 12
-	// LeastCopy is the fewest bytes that are worth sharing. A tenant of that size is on most hosts.
-	LeastCopy = 128 << 10
+	// LeastCopy is the fewest bytes that are worth a loan's round trip.
+	LeastCopy = 16 << 10
 	// CopyLife is how long a host keeps a copy.
 	CopyLife = timing.Recovery
 )

@@ -65,7 +65,7 @@ func (p *Pulled) bulk() []*[]byte {
 	fields := []*[]byte{&p.Directory, &p.DirectorySince, &p.Update.Directory, &p.Update.Edits, &p.Update.Amendment}
 	for i := range p.Tenants {
 		t := &p.Tenants[i]
-		fields = append(fields, &t.Snapshot, &t.Ingress, &t.Common, &t.Local)
+		fields = append(fields, &t.Snapshot, &t.Ingress, &t.Segment, &t.Common, &t.Local)
 	}
 	return fields
 }
@@ -124,10 +124,14 @@ type Catchup struct {
 	RenamedAt id.Version `cbor:"5,keyasint,omitempty"`
 	// Snapshot and Ingress are the host's parts of a policy.Image. Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
 	Snapshot, Ingress, Common, Local []byte `cbor:"-"`
+	// Segment has the common changes that come before Common, if a rack is to share them. It may begin before From.
+	Segment []byte `cbor:"-"`
 }
 
 // Size is about how many bytes it takes.
-func (c *Catchup) Size() int { return len(c.Snapshot) + len(c.Ingress) + len(c.Common) + len(c.Local) }
+func (c *Catchup) Size() int {
+	return len(c.Snapshot) + len(c.Ingress) + len(c.Segment) + len(c.Common) + len(c.Local)
+}
 
 // CallID ties a Result to its Call.
 type CallID uint64

@@ -35,6 +35,8 @@ type PullRequest struct {
 	Run int `cbor:"6,keyasint,omitempty"`
 	// Elsewhere says that the pull waits in another replica's queue. This one takes it only if its own is short, and otherwise says nothing.
 	Elsewhere bool `cbor:"7,keyasint,omitempty"`
+	// ForRack says that every replica is asked. Only the one that serves the host's rack takes the pull, and the others say nothing.
+	ForRack bool `cbor:"1241,keyasint,omitempty"`
 	// Lends and LetDown go with the last request. They say that the host has the copies that it was to keep, and that a lender failed it.
 	Lends   bool `cbor:"8,keyasint,omitempty"`
 	LetDown bool `cbor:"9,keyasint,omitempty"`

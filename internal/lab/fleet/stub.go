@@ -33,7 +33,7 @@ func newStubPath(h *packedHost) *stubPath {
 func emptySnapshots(answer *wire.Pulled) {
 	for i := range answer.Tenants {
 		t := &answer.Tenants[i]
-		t.Snapshot, t.Ingress, t.Common, t.Local = nil, nil, nil, nil
+		t.Snapshot, t.Ingress, t.Segment, t.Common, t.Local = nil, nil, nil, nil, nil
 	}
 }
 

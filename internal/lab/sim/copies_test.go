@@ -124,3 +124,27 @@ func TestALenderCanNeitherForgeNorStallALoad(t *testing.T) {
 		})
 	}
 }
+
+func TestARackThatWasCutOffIsSentWhatItMissedOnce(t *testing.T) {
+	const groups, size = 40, 40 * 3200
+	scriptOn(t, func(w *world) { oneRackOneReplica(w); w.voters, w.fleet = 3, 15 }, func(w *world) {
+		tenant, sent := w.fillRack(), 0
+		hosts := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return w.truth.Ledger().Panel().Has(h.id) })
+		for _, h := range hosts {
+			w.cutFor(4*timing.Lease, h)
+			h.tap = func(b []byte) {
+				if allParts(b) {
+					sent += len(b)
+				}
+			}
+		}
+		w.pass(2 * timing.Lease)
+		w.addGroups(tenant, groups)
+		w.toggle(timing.Off)
+		w.await(recovery, "their leases", func() bool { return !slices.ContainsFunc(hosts, func(h *host) bool { return !h.leased() }) })
+		// Each host's first turn brings 16 parts, and the segment's end may move once while they return.
+		if copies := float64(sent-len(hosts)*16*wire.PartSize) / size; copies < 0.5 || copies > 2.5 {
+			w.fail(Progress, "the replicas sent it the changes %.1f times", copies)
+		}
+	})
+}

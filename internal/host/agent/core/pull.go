@@ -103,6 +103,9 @@ func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 	}
 	for _, t := range answer.Tenants {
 		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To, RenamedAt: t.RenamedAt}
+		if len(t.Segment) > 0 {
+			t.Common = slices.Concat(policy.After(t.Segment, t.From), t.Common)
+		}
 		k.Ops = policy.Merge(make([]byte, 0, len(t.Common)+len(t.Local)), t.Common, t.Local)
 		if t.From == 0 {
 			table, err := policy.LoadImage(t.Snapshot, t.Ingress, host, k.Ops, t.Floor)

@@ -35,6 +35,8 @@ type transfer struct {
 	due   time.Time
 	// queued says that the replica's last word was that it serves other pulls first. offered says that the others have been asked too.
 	queued, offered bool
+	// seeks says that the last request went to all replicas, to find the one that serves the rack.
+	seeks bool
 	// slack lengthens each wait of a cold pull.
 	slack time.Duration
 }
@@ -70,6 +72,8 @@ const (
 	witnessTries = 4
 	// leastTries is how many requests a replica must leave unanswered. A host that was itself held up has sent fewer.
 	leastTries = 3
+	// seekTries is how many go to all replicas. One whose turn is queued says so only at the second.
+	seekTries = 2
 )
 
 func (t *transfer) whole() bool { return t.answer != nil && t.missing == 0 }
@@ -180,6 +184,9 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 			c.sendSealed(&c.pulls.channel, replica, relay, &wire.PullRequest{ID: parts.ID})
 		}
 		return
+	}
+	if p.seeks {
+		p.From, p.first, p.seeks = replica, replica, false
 	}
 	if p.whole() || p.loan != nil || replica != p.From && parts.State != wire.Sending {
 		return
@@ -294,7 +301,13 @@ func (c *Core) request(now time.Time, p *Pull) {
 	if p.unanswered == 0 {
 		p.askedAt = now
 	}
-	c.sendRequest(p, c.relayFor(now, p), q)
+	relay := c.relayFor(now, p)
+	// A rack's cold hosts all go to one replica, which then sends each copy there once.
+	q.ForRack = p.Cold && p.heard.IsZero() && p.moves+p.left == 0 && p.unanswered < seekTries && c.present > 1 && relay == (policy.Endpoint{})
+	c.sendRequest(p, relay, q)
+	if p.seeks = q.ForRack; p.seeks {
+		c.tellOtherReplicas(p, q)
+	}
 	// A zone's hosts come back with its controllers, so they first crowd the others, and unevenly.
 	if p.Cold && p.queued && p.answer == nil && p.unanswered == 0 {
 		q.Spans, q.Elsewhere, p.offered = []wire.Span{{End: leastWindow}}, true, true
