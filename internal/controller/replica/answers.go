@@ -93,7 +93,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, term uint64, out *Ou
 			limit, elseInRound = l.limitAlone(slot)
 		}
 		if q.Small || q.Deaf {
-			k.choke(now, q.Deaf)
+			k.choke(now)
 		}
 		choked = l.rounds.choked(slot)
 	}

@@ -31,11 +31,7 @@ func (p *pushes) noteLink(now time.Duration, slow bool) {
 const chokingRepeats = 3 * onePacket
 
 // choke is for a host whose request says that answers do not reach it.
-// If it does not hear its witnesses either, and yet takes in large updates, those are filling its link.
-func (p *pushes) choke(now time.Duration, deaf bool) {
-	if deaf && p.largest > 0 && now-p.movedAt < timing.Late {
-		p.slowAt = now
-	}
+func (p *pushes) choke(now time.Duration) {
 	p.pushedAt, p.repeats = now, chokingRepeats
 }
 

@@ -78,11 +78,8 @@ func (h *Holder) Ask(now time.Time) Attempt {
 	a.Unanswered = now.Sub(h.waiting)
 	a.Overdue = now.Sub(later(h.began, h.served)) > timing.Renew*3/2
 	// A host whose lease came from the witnesses expects no replica to answer.
-	if a.Witnesses = h.tries >= 2 || h.tries == 1 && a.Unanswered >= timing.MaxRetry || h.from.After(h.heard); a.Witnesses {
-		if h.appealed.Before(h.waiting) {
-			h.appealed = now
-		}
-		a.Waited = time.Duration(now.UnixNano() - h.appealed.UnixNano())
+	if h.tries >= 2 || h.tries == 1 && a.Unanswered >= timing.MaxRetry || h.from.After(h.heard) {
+		h.Appeal(now, &a)
 	}
 	longest, late := timing.Renew, time.Duration(0)
 	if h.Seated {
@@ -94,6 +91,14 @@ func (h *Holder) Ask(now time.Time) Attempt {
 	h.Due = now.Add(min(max(timing.Backoff(timing.Retry, h.tries/2, longest), h.expected(now, h.took), late), longest))
 	h.last, h.tries, h.missed = now, h.tries+1, h.missed+1
 	return a
+}
+
+// Appeal sends the attempt that Ask has just returned to the witnesses too.
+func (h *Holder) Appeal(now time.Time, a *Attempt) {
+	if h.appealed.Before(h.waiting) {
+		h.appealed = now
+	}
+	a.Witnesses, a.Waited = true, time.Duration(now.UnixNano()-h.appealed.UnixNano())
 }
 
 // expected is how long to wait for something that took a time, up to a whole period. What took long before an outage says nothing of the replicas that end it.

@@ -11,6 +11,8 @@ import (
 type gauge struct {
 	// slowAt is when the link was last found slow, or zero if that was over a lease ago.
 	slowAt time.Time
+	// largeAt is when the last update of over a packet came.
+	largeAt time.Time
 }
 
 // slowPart is the time for one part on a link that a full update would occupy for longer than any back-off.
@@ -28,6 +30,14 @@ func (g *gauge) expire(now time.Time) {
 	if now.Sub(g.slowAt) > timing.Lease {
 		g.slowAt = time.Time{}
 	}
+}
+
+// deafened is for a host that hears neither replicas nor witnesses. If it takes in large updates all the same, those are filling its link.
+func (g *gauge) deafened(now time.Time) (slow bool) {
+	if now.Sub(g.largeAt) < timing.Late {
+		g.slowAt = now
+	}
+	return g.slow()
 }
 
 func (g *gauge) slow() bool { return !g.slowAt.IsZero() }

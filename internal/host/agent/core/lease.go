@@ -44,6 +44,8 @@ type route struct {
 	relayed int64
 	// cutOff says that a later renewal went the same way. The host then pulls through witnesses too.
 	cutOff bool
+	// untold says that no request has said so yet. An update that overtakes its grant comes too soon to hurry one.
+	untold bool
 	// witness relayed the latest.
 	witness policy.Endpoint
 }
@@ -61,8 +63,8 @@ func (p *prompter) heardDirect(u *wire.Update) {
 	}
 }
 
-// answered reports whether the answer to a request has just shown that the host is cut off. witness is zero if it came direct.
-func (r *route) answered(request wire.RequestID, witness policy.Endpoint) bool {
+// answered takes the answer to a request. witness is zero if it came direct.
+func (r *route) answered(request wire.RequestID, witness policy.Endpoint) {
 	r.witness = witness
 	switch {
 	case witness == policy.Endpoint{}:
@@ -71,9 +73,8 @@ func (r *route) answered(request wire.RequestID, witness policy.Endpoint) bool {
 		r.relayed = request.At
 	case !r.cutOff:
 		r.cutOff = time.Duration(request.At-r.relayed) >= timing.WitnessSilence
-		return r.cutOff
+		r.untold = r.cutOff
 	}
-	return false
 }
 
 // heardThrough takes the way by which a replica's answer or grant came. witness is zero if it came direct.
@@ -82,7 +83,7 @@ func (c *Core) heardThrough(request wire.RequestID, witness policy.Endpoint) {
 	if seat := slices.IndexFunc(c.memo.Panel.Seats, func(s wire.Seat) bool { return s.Addr == witness }); seat >= 0 {
 		c.holder.RelayedBy(seat)
 	}
-	if c.route.answered(request, witness) {
+	if c.route.answered(request, witness); c.route.untold {
 		c.holder.Hurry()
 	}
 }
@@ -106,7 +107,10 @@ func (c *Core) ask(now time.Time) {
 	if c.isCold(now) && !due.IsZero() {
 		c.holder.Due = c.holder.Due.Add(slack(now, due))
 	}
-	runsOut := c.runsOut(now)
+	urgent := c.runsOut(now) && !c.unansweredSince.IsZero() && now.Sub(c.unansweredSince) >= max(timing.Retry, 2*c.holder.Took())
+	if urgent {
+		c.holder.Appeal(now, &attempt)
+	}
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
@@ -114,6 +118,10 @@ func (c *Core) ask(now time.Time) {
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
 		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.storeStatus(),
 		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(), Term: c.term,
+	}
+	c.route.untold = false
+	if a.Request.Deaf {
+		a.SlowLink = c.pulls.gauge.deafened(now)
 	}
 	c.reportAddresses(a.Request)
 	c.reportClocks(now, a.Request)
@@ -140,8 +148,7 @@ func (c *Core) ask(now time.Time) {
 	if !attempt.Witnesses && !joinsCutOff {
 		return
 	}
-	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Waited: attempt.Waited}
-	ask.Urgent = runsOut && now.Sub(c.unansweredSince) >= max(timing.Retry, 2*c.holder.Took())
+	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Waited: attempt.Waited, Urgent: urgent}
 	c.askWitnesses(now, ask, a)
 }
 

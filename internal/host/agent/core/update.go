@@ -33,6 +33,9 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	} else {
 		shared = nil
 	}
+	if len(u.Edits)+len(shared) > wire.PartSize {
+		c.pulls.gauge.largeAt = now
+	}
 	if u.Called {
 		c.Env.Called(replica)
 	}
