@@ -11,8 +11,8 @@ import (
 type gauge struct {
 	// slowAt is when the link was last found slow, or zero if that was over a lease ago.
 	slowAt time.Time
-	// largeAt is when the last update of over a packet came.
-	largeAt time.Time
+	// large counts the updates of over a few packets that have come since the host began to wait for a grant.
+	large int
 }
 
 // slowPart is the time for one part on a link that a full update would occupy for longer than any back-off.
@@ -32,9 +32,9 @@ func (g *gauge) expire(now time.Time) {
 	}
 }
 
-// deafened is for a host that hears neither replicas nor witnesses. If it takes in large updates all the same, those are filling its link.
+// deafened is for a host that hears neither replicas nor witnesses. If one large update after another reaches it all the same, those are filling its link.
 func (g *gauge) deafened(now time.Time) (slow bool) {
-	if now.Sub(g.largeAt) < timing.Late {
+	if g.large > 1 {
 		g.slowAt = now
 	}
 	return g.slow()

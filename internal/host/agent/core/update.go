@@ -33,8 +33,8 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	} else {
 		shared = nil
 	}
-	if len(u.Edits)+len(shared) > wire.PartSize {
-		c.pulls.gauge.largeAt = now
+	if len(u.Edits)+len(shared) > 3*wire.PartSize {
+		c.pulls.gauge.large++
 	}
 	if u.Called {
 		c.Env.Called(replica)
