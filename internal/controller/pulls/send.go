@@ -1,6 +1,7 @@
 package pulls
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,12 +53,11 @@ func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
 		q.waiting = q.waiting[1:]
 	}
 	if len(q.waiting) == 0 {
+		q.yieldsUntil = time.Time{}
 		return nil, timing.Renew // for the sweep
 	}
-	for c := range class + 1 {
-		if ahead := s.queues[c].gone.Sub(now); ahead > timing.Step {
-			return nil, ahead
-		}
+	if wait := s.waitFor(now, class); wait > 0 {
+		return nil, wait
 	}
 	if class == Cold && s.flight.full(now) {
 		return nil, timing.Batch
@@ -77,6 +77,26 @@ func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
 	return t, 0
 }
 
+// leastShare is the part of the pace that a class gets once more urgent ones have kept it waiting for a timing.Retry.
+// After a long stall thousands of hosts pull changes for many seconds, and the few that were fenced would stay dark until all had finished.
+const leastShare = 8
+
+// waitFor is how long a class must leave the link to its own last turns, and to those of more urgent classes.
+func (s *Server) waitFor(now time.Time, class Class) time.Duration {
+	q, ahead := &s.queues[class], time.Duration(0)
+	if own := q.gone.Sub(now); own > timing.Step {
+		return own
+	}
+	for c := range class {
+		ahead = max(ahead, s.queues[c].gone.Sub(now))
+	}
+	if ahead <= timing.Step {
+		return 0
+	}
+	q.yieldsUntil = cmp.Or(q.yieldsUntil, now.Add(timing.Retry))
+	return min(ahead, q.yieldsUntil.Sub(now))
+}
+
 // serve sends a transfer's turn from job, which is a copy of it, so that no lock is held meanwhile.
 // An answer is made only now, so it is no older for its wait in the queue.
 func (s *Server) serve(now time.Time, t, job *transfer) {
@@ -92,7 +112,11 @@ func (s *Server) serve(now time.Time, t, job *transfer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	q := &s.queues[job.class]
-	q.gone = now.Add(max(q.gone.Sub(now), 0) + s.pace.timeFor(now, sent, usualTrip))
+	takes := s.pace.timeFor(now, sent, usualTrip)
+	q.gone = now.Add(max(q.gone.Sub(now), 0) + takes)
+	if !q.yieldsUntil.IsZero() {
+		q.yieldsUntil = now.Add(leastShare * takes)
+	}
 	if job.answer == nil || t.closed {
 		s.close(t) // a host that is refused learns why when it asks for its keys
 		return

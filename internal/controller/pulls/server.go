@@ -31,7 +31,7 @@ type Source interface {
 	Trip() time.Duration
 }
 
-// Class says how urgent a pull is. Each class has a queue and a sender of its own, and gets the room that more urgent ones leave.
+// Class says how urgent a pull is. Each class has a queue and a sender of its own, and gets the room that more urgent ones leave, or at least a leastShare.
 type Class int
 
 // The classes, the more urgent first.
@@ -300,6 +300,8 @@ type queue struct {
 	waiting []*transfer
 	// gone is when all that the class has sent will have left, at its pace.
 	gone time.Time
+	// yieldsUntil is zero unless more urgent classes have kept this one waiting. It then goes at that time whatever they send.
+	yieldsUntil time.Time
 }
 
 func (s *Server) enqueue(t *transfer) {

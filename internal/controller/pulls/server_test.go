@@ -284,3 +284,18 @@ func TestOnlyARacksReplicaTakesAPullThatAllAreAskedFor(t *testing.T) {
 		t.Errorf("it served hosts %v", got)
 	}
 }
+
+func TestColdPullsGetAShareWhileOthersFillTheLink(t *testing.T) {
+	const firstCold, each = 1000, 100
+	r := newRig(1 << 20)
+	r.trip = timing.Retry
+	for h := range id.Host(each) {
+		r.ask(1+h, false, 1, fullWindow)
+		r.ask(firstCold+h, true, 1, fullWindow)
+	}
+	served := hostsOf(r.readAndSend(timing.Renew))
+	cold := len(slices.DeleteFunc(slices.Clone(served), func(h id.Host) bool { return h < firstCold }))
+	if warm := len(served) - cold; warm == each || cold < warm/(2*leastShare) || cold > 2*warm/leastShare {
+		t.Errorf("%d cold hosts were served beside %d others", cold, warm)
+	}
+}
