@@ -25,6 +25,8 @@ type Holder struct {
 	// These are when the host asked for its newest lease, for the newest grant that it has heard, for the newest
 	// that was waived, for the newest that a replica served in full, and for the newest that ended its repeats.
 	from, heard, waived, served, settled time.Time
+	// updated is when it asked for the newest update that has answered it. Due is recall while it misses that of a grant, and was regular.
+	updated, recall, regular time.Time
 	// began is when it first asked, and waiting when it first did since it last heard an answer, or zero.
 	began, waiting time.Time
 	// took is how long the first answer from a replica took, to the newest request that has had one, made at timed.
@@ -138,19 +140,27 @@ func (h *Holder) Asked(request wire.RequestID) (time.Time, bool) {
 }
 
 // Heard takes a grant as it comes, which may be long before its version. The witnesses can add nothing to that.
-// While the lease has long to run, the version is worth waiting for. Otherwise the host asks again, for that or for a waiver.
+// While the lease has long to run, the version is worth waiting for, unless the update with it stays away. Otherwise the host asks again, for that or for a waiver.
 func (h *Holder) Heard(now, asked time.Time) (newest bool) {
 	if !asked.After(h.heard) {
 		return false
 	}
 	h.heard, h.tries = asked, 0
 	h.time(now, asked)
-	if asked.Sub(h.from) < timing.Renew*3/2 {
-		h.settle(now, asked)
-	} else {
-		h.Due = h.last.Add(min(max(timing.MaxRetry, h.expected(now, h.lag)), h.period()))
+	again := h.last.Add(min(max(timing.MaxRetry, h.expected(now, h.lag)), h.period()))
+	if asked.Sub(h.from) >= timing.Renew*3/2 {
+		h.Due = again
+	} else if h.settle(now, asked); asked.After(h.updated) && again.Before(h.Due) {
+		h.Due, h.recall, h.regular = again, again, h.Due
 	}
 	return true
+}
+
+// stopMissing says that the newest grant needs no more of its update, which nothing else would repeat if it were lost.
+func (h *Holder) stopMissing(asked time.Time) {
+	if !asked.Before(h.heard) && !h.recall.IsZero() && h.Due.Equal(h.recall) {
+		h.Due = h.regular
+	}
 }
 
 // time notes how long a replica has taken to answer.
@@ -178,6 +188,7 @@ func (h *Holder) Proposed(now, asked time.Time) {
 func (h *Holder) Granted(now, asked time.Time) time.Time {
 	until := h.extend(now, asked)
 	h.lag = now.Sub(asked)
+	h.stopMissing(asked)
 	h.serve(asked)
 	return until
 }
@@ -185,11 +196,14 @@ func (h *Holder) Granted(now, asked time.Time) time.Time {
 // Waived takes a grant that needs no version. It returns the lease's end.
 func (h *Holder) Waived(now, asked time.Time) time.Time {
 	h.waived = later(h.waived, asked)
+	h.stopMissing(asked)
 	return h.extend(now, asked)
 }
 
 // Updated takes the update that a replica sends after its grant. If the grant was waived, that replica can do no more for the host.
 func (h *Holder) Updated(asked time.Time) {
+	h.updated = later(h.updated, asked)
+	h.stopMissing(asked)
 	if !asked.After(h.waived) {
 		h.serve(asked)
 	}

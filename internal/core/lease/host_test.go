@@ -189,3 +189,30 @@ func TestAHostThatIsRefusedAfterACutSoonTriesAnotherReplica(t *testing.T) {
 		t.Errorf("it asks %d times in a lease, so refusals keep it from backing off", asks)
 	}
 }
+
+func TestAHostAsksAgainSoonOnlyIfItsGrantsUpdateStaysAway(t *testing.T) {
+	for name, story := range map[string]struct {
+		before, after func(h *Holder, asked time.Time)
+		soon          bool
+	}{
+		"it is lost":       {soon: true},
+		"it comes first":   {before: (*Holder).Updated},
+		"it follows":       {after: (*Holder).Updated},
+		"it is not needed": {after: func(h *Holder, asked time.Time) { h.Granted(asked, asked) }},
+	} {
+		h, now := NewHolder(rand.New(rand.NewPCG(1, 1))), time.Unix(1e9, 0)
+		h.Ask(now)
+		h.Heard(now, now)
+		h.Granted(now, now)
+		now = h.Due
+		if h.Ask(now); story.before != nil {
+			story.before(h, now)
+		}
+		if h.Heard(now, now); story.after != nil {
+			story.after(h, now)
+		}
+		if wait := h.Due.Sub(now); (wait <= timing.MaxRetry) != story.soon {
+			t.Errorf("if %s, the host asks again after %v", name, wait)
+		}
+	}
+}

@@ -3,6 +3,6 @@ sim: No needless drop
 edits:
   - file: internal/core/lease/holder.go
     old: |
-      h.from.After(h.heard); a.Witnesses {
+      a.Witnesses, a.Waited = true,
     new: |
       h.from.After(h.heard); a.Witnesses { a.Witnesses = false
