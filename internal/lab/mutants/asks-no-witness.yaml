@@ -5,4 +5,4 @@ edits:
     old: |
       a.Witnesses, a.Waited = true,
     new: |
-      h.from.After(h.heard); a.Witnesses { a.Witnesses = false
+      a.Witnesses, a.Waited = false,

@@ -11,8 +11,19 @@ import (
 type gauge struct {
 	// slowAt is when the link was last found slow, or zero if that was over a lease ago.
 	slowAt time.Time
-	// large counts the updates of over a few packets that have come since the host began to wait for a grant.
-	large int
+	// pushes are the last two updates of over a packet.
+	pushes [2]push
+}
+
+type push struct {
+	at   time.Time
+	size int
+}
+
+func (g *gauge) notePush(now time.Time, size int) {
+	if size > wire.PartSize {
+		g.pushes = [...]push{g.pushes[1], {now, size}}
+	}
 }
 
 // slowPart is the time for one part on a link that a full update would occupy for longer than any back-off.
@@ -32,9 +43,16 @@ func (g *gauge) expire(now time.Time) {
 	}
 }
 
-// deafened is for a host that hears neither replicas nor witnesses. If one large update after another reaches it all the same, those are filling its link.
+// deafened is for a host that hears neither replicas nor witnesses. If large updates reach it all the same, those are filling its link.
+// Smaller ones are no sign: when a whole fleet wakes from a stall, each host gets some, and the witnesses are slow to reply.
 func (g *gauge) deafened(now time.Time) (slow bool) {
-	if g.large > 1 {
+	lately := 0
+	for _, p := range g.pushes {
+		if now.Sub(p.at) < timing.Late {
+			lately += p.size
+		}
+	}
+	if lately >= wire.MaxUpdate/2 {
 		g.slowAt = now
 	}
 	return g.slow()

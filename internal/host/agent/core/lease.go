@@ -120,9 +120,7 @@ func (c *Core) ask(now time.Time) {
 		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(), Term: c.term,
 	}
 	c.route.untold = false
-	if attempt.Unanswered == 0 {
-		c.pulls.gauge.large = 0
-	} else if a.Request.Deaf {
+	if a.Request.Deaf {
 		a.SlowLink = c.pulls.gauge.deafened(now)
 	}
 	c.reportAddresses(a.Request)

@@ -33,9 +33,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	} else {
 		shared = nil
 	}
-	if len(u.Edits)+len(shared) > 3*wire.PartSize {
-		c.pulls.gauge.large++
-	}
+	c.pulls.gauge.notePush(now, len(u.Edits)+len(shared))
 	if u.Called {
 		c.Env.Called(replica)
 	}
