@@ -88,8 +88,8 @@ func (l *Lane) answerRequest(now time.Duration, q *request, term uint64, out *Ou
 	limit, elseInRound, choked := l.cfg.MaxUpdate, false, false
 	if k.token == q.token {
 		q.head = max(q.head, k.head)
-		// Only its own rounds are sure to reach the version that the grant needs.
-		if q.from.relay == 0 && l.rounds.sendsTo(slot) {
+		// Only its own rounds are sure to reach the version that the grant needs. A host that has been served so far can wait for another's.
+		if q.from.relay == 0 && (l.rounds.sendsTo(slot) || q.ack.Leased && q.Unanswered == 0 && !q.Behind && !q.Small) {
 			limit, elseInRound = l.limitAlone(slot)
 		}
 		if q.Small || q.Deaf {
