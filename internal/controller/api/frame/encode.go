@@ -10,20 +10,17 @@ import (
 
 // marshal fails only if the client has gone or its answer was refused, and huma would panic at that.
 func marshal(w io.Writer, v any) error {
-	w.(*answer).encode(v, true)
-	return nil
-}
-
-func (a *answer) encode(v any, last bool) {
 	var text pieces
 	if encoded.Write(&text, v) == nil {
-		a.caller.rules.release(&spareRules)
-		a.caller.vms.release(&spareVMs)
-		// The writer may be anyone's, and still be sending those bytes after it has failed.
-		if a.send(last, text...) == nil {
+		out := w.(*answer)
+		out.caller.rules.release(&spareRules)
+		out.caller.vms.release(&spareVMs)
+		// After a failed write, HTTP/2 may still be sending those bytes, so no other answer may have them.
+		if out.send(text...) == nil {
 			text.release()
 		}
 	}
+	return nil
 }
 
 // pieces is a buffer that needs no large block. The heap has none free in a flood, and would grow for each.

@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 )
 
 func answerWith(w http.ResponseWriter, text string) {
-	c := &Caller{Request: httptest.NewRequest(http.MethodPost, "/", nil)}
+	c := &Caller{Server: &Server{Writes: admission.Alone()}, Request: httptest.NewRequest(http.MethodPost, "/", nil)}
 	_ = marshal(&answer{ResponseWriter: w, caller: c, status: http.StatusOK}, text)
 }
 

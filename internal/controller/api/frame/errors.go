@@ -136,22 +136,10 @@ func (c *Caller) refused(err error) *client.Error {
 	s := c.Server
 	s.Metrics.refusals.WithLabelValues(string(e.Code)).Inc()
 	if ctx := context.Background(); s.Opts.Log.Enabled(ctx, level) && (level == slog.LevelError || s.logBudget.Allow()) {
-		route, from := c.origin()
-		s.Opts.Log.Log(ctx, level, "request refused", "request_id", e.RequestID, "route", route,
-			"from", from, "tenant", c.account(), "code", e.Code, "error", err.Error())
+		s.Opts.Log.Log(ctx, level, "request refused", "request_id", e.RequestID, "route", c.Request.Pattern,
+			"from", c.Request.RemoteAddr, "tenant", c.account(), "code", e.Code, "error", err.Error())
 	}
 	return e
-}
-
-// origin is for the log. A request that is screened out has no route.
-func (c *Caller) origin() (route, from string) {
-	if c.Request != nil {
-		return c.Request.Pattern, c.Request.RemoteAddr
-	}
-	if c.intake != nil {
-		from = c.intake.RemoteAddr().String()
-	}
-	return "", from
 }
 
 func (c *Caller) writeError(err error) {

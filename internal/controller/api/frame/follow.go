@@ -79,7 +79,7 @@ func (a *answer) line(change *client.Change) bool {
 		a.Header().Set("X-Accel-Buffering", "no") // for proxies
 	}
 	a.Allow(answerTime)
-	a.encode(*change, false)
+	_ = marshal(a, *change)
 	if a.replaced {
 		return false
 	}

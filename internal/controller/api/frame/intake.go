@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/arrival"
+	"github.com/palisade-cloud/palisade/internal/node/coalesce"
 )
 
 const (
@@ -54,7 +55,7 @@ func (l *intake) Accept() (net.Conn, error) {
 	shared := conn.(*share.Conn)
 	l.server.Memory.NoteBeside(connectionCost)
 	shared.AfterClose(func() { l.server.Memory.NoteBeside(-connectionCost) })
-	c := &intakeConn{Conn: conn, shared: shared, arrivals: shared.Conn.(*arrival.Conn), intake: l}
+	c := &intakeConn{Conn: coalesce.Conn{Conn: conn}, shared: shared, arrivals: shared.Conn.(*arrival.Conn), intake: l}
 	if fromVM, is := c.arrivals.Conn.(*vmConn); is {
 		c.vmsTenant = fromVM.tenant
 		shared.Claim(share.Holder{Tenant: fromVM.tenant})
@@ -65,7 +66,7 @@ func (l *intake) Accept() (net.Conn, error) {
 
 // intakeConn is a client's connection. Its methods for requests do nothing on nil, which stands for a local or a test's one.
 type intakeConn struct {
-	net.Conn
+	coalesce.Conn
 	shared   *share.Conn
 	arrivals *arrival.Conn
 	intake   *intake
@@ -77,7 +78,8 @@ type intakeConn struct {
 	urgent  atomic.Bool
 	wasted  atomic.Int64 // a time.Duration that the meter has yet to be told of
 	written atomic.Int64 // since it last yielded
-	extra   int          // bytes for its next turn
+	// These are its reader's: the bytes that are left of its turn, and more for the next.
+	left, extra int
 }
 
 func intakeIn(ctx context.Context) *intakeConn {
@@ -91,19 +93,24 @@ func intakeIn(ctx context.Context) *intakeConn {
 // Read lets all else run before it hands input on, since Go has no priorities for goroutines.
 func (c *intakeConn) Read(p []byte) (int, error) {
 	l, ranked := c.intake, c.ranked()
-	switch {
-	case c.uploading.Load():
-	case ranked:
-		p = p[:min(len(p), rankedBytes+c.extra)]
-	default:
-		p = p[:min(len(p), intakeBytes+c.extra)]
+	// TLS may ask for only a few hundred bytes at a time, so a turn lasts for as many reads as its bytes do.
+	begins := c.left <= 0
+	if begins {
+		c.left = c.turnBytes(len(p)) + c.extra
 	}
+	p = p[:min(len(p), c.left)]
 	n, err := c.Conn.Read(p)
 	if err != nil {
 		return n, err
 	}
+	if c.left -= n; n < len(p) {
+		c.left = 0
+	}
 	if err := c.payForWaste(time.Duration(n) * readByte); err != nil {
 		return 0, err
+	}
+	if !begins {
+		return n, nil
 	}
 	waited := c.arrivals.Age(time.Now())
 	if c.extra = 0; n == len(p) || waited > prompt {
@@ -117,6 +124,16 @@ func (c *intakeConn) Read(p []byte) (int, error) {
 	}
 	l.server.Writes.NoteRunQueue(waited)
 	return n, nil
+}
+
+func (c *intakeConn) turnBytes(wanted int) int {
+	switch {
+	case c.uploading.Load():
+		return wanted
+	case c.ranked():
+		return rankedBytes
+	}
+	return intakeBytes
 }
 
 // takeTurn returns how long all else ran. A ranked connection does not wait for others' turns.

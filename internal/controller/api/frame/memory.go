@@ -2,12 +2,12 @@ package frame
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/api/h2"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -22,11 +22,13 @@ const (
 	// MostCharged lets the largest request that the limits allow through a controller that is not busy.
 	MostCharged = requestMemory / 4
 
-	// smallAnswer is covered by openCost.
+	// smallAnswer fits the HTTP server's buffer, and so is sent after the handler has returned.
 	smallAnswer = 4 << 10
 	// An answer must be read within answerTime, and a second more for each slowestReader bytes.
 	answerTime    = 10 * time.Second
 	slowestReader = 256 << 10
+	// One small answer in watchEvery is followed until it is sent. To follow all would cost a frame each.
+	watchEvery = 32
 )
 
 type connKey struct{}
@@ -93,9 +95,9 @@ func (c *Caller) refund() {
 // answer is the caller's http.ResponseWriter. It holds the status back until the body's size is known.
 type answer struct {
 	http.ResponseWriter
-	caller *Caller
-	status int
-	Begun  bool
+	caller       *Caller
+	status       int
+	Begun, Large bool
 	// replaced says that a refusal went in its place.
 	replaced bool
 	// following says that lines have gone before it, and the status with them.
@@ -107,14 +109,13 @@ var errAnswerRefused = errors.New("a refusal has replaced the answer")
 func (a *answer) WriteHeader(status int) { a.status = status }
 
 func (a *answer) Write(p []byte) (int, error) {
-	if err := a.send(false, p); err != nil {
+	if err := a.send(p); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
-// send adds parts to the body, which ends with them if they are the last.
-func (a *answer) send(last bool, parts ...[]byte) error {
+func (a *answer) send(parts ...[]byte) error {
 	size := 0
 	for _, p := range parts {
 		size += len(p)
@@ -128,14 +129,12 @@ func (a *answer) send(last bool, parts ...[]byte) error {
 				return errAnswerRefused
 			}
 		}
+		a.Large = true
 		a.caller.spend(time.Duration(size) * answerByte)
 		a.Allow(answerTime + time.Duration(size)*time.Second/slowestReader)
 	}
 	if !a.Begin() {
 		return errAnswerRefused
-	}
-	if stream, ok := a.ResponseWriter.(h2.Ender); ok && last {
-		return a.end(stream, parts...)
 	}
 	for _, p := range parts {
 		if _, err := a.ResponseWriter.Write(p); err != nil {
@@ -168,26 +167,27 @@ func (a *answer) Allow(d time.Duration) {
 	_ = http.NewResponseController(a.ResponseWriter).SetWriteDeadline(time.Now().Add(d)) // only a test's writer has none
 }
 
-// finish ends a request.
+// finish ends a request. HTTP/2 lets a client ask for thousands of small answers and take none,
+// so a sample of those is waited for, and charged for all that it stands for.
 func (a *answer) finish() {
+	c := a.caller
 	a.Begin()
-	if stream, ok := a.ResponseWriter.(h2.Ender); ok {
-		_ = a.end(stream) // the client has gone
+	c.refund()
+	if a.Large || c.Request.ProtoMajor != 2 || rand.N(watchEvery) != 0 {
+		return
 	}
-}
-
-// end waits for the client to have room while the request is still charged, since HTTP/2 lets it ask for thousands of small answers
-// and take none. Even a refusal holds memory meanwhile. A client that takes too few of those loses its connection.
-func (a *answer) end(stream h2.Ender, parts ...[]byte) error {
-	if c := a.caller; c.Charged == 0 {
-		if c.Payer = c.holder(); c.Server.Memory.Overdraw(c.Payer, openCost) {
-			c.Charged = openCost
-		} else if c.intake != nil {
-			_ = c.intake.shared.Close()
-			a.Allow(0)
+	who, began := c.holder(), time.Now()
+	if c.Server.Memory.Overdraw(who, watchEvery*openCost) {
+		a.Allow(answerTime)
+		err := http.NewResponseController(a.ResponseWriter).Flush()
+		c.Server.Memory.Return(who, watchEvery*openCost)
+		if err == nil || time.Since(began) < answerTime {
+			return
 		}
 	}
-	return stream.End(parts...)
+	if c.intake != nil {
+		_ = c.intake.shared.Close()
+	}
 }
 
 func Overloaded() *client.Error {

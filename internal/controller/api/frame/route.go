@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -118,6 +119,9 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 				return c.gotNoTurn(err)
 			}
 		}
+		if c.Token != nil {
+			growStack() // only now, since it has been charged for
+		}
 		if err := checkParameters(o.Parameters, r); err != nil {
 			return err
 		}
@@ -141,12 +145,25 @@ func reads(o *huma.Operation) bool {
 		slices.Contains([]string{"plan-policy", "check-change", "preview-change", "digest-seed", "revoke-token", "create-sign-in-link", "sign-in", "sign-out"}, o.OperationID)
 }
 
+// growStack has the stack that a handler needs made now, while there are few frames to move.
+//
+//go:noinline
+func growStack() {
+	var room [8 << 10]byte
+	runtime.KeepAlive(&room)
+}
+
+func (s *Server) newCaller(w http.ResponseWriter, r *http.Request) *Caller {
+	c := &Caller{Server: s, Request: r, header: w.Header(), Began: time.Now(), intake: intakeIn(r.Context())}
+	c.Unread = c.intake.unread(c.Began)
+	c.Answer = answer{ResponseWriter: w, caller: c, status: http.StatusOK}
+	return c
+}
+
 // serve is the one way to the mux, so that every answer is charged for and has a deadline.
 func (s *Server) serve(pattern string, handle func(*Caller) error) {
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		c := &Caller{Server: s, Request: r, header: w.Header(), Began: time.Now(), intake: intakeIn(r.Context())}
-		c.Unread = c.intake.unread(c.Began)
-		c.Answer = answer{ResponseWriter: w, caller: c, status: http.StatusOK}
+		c := s.newCaller(w, r)
 		defer c.refund()
 		defer c.EndTurn()
 		if err := handle(c); err != nil {
@@ -169,6 +186,7 @@ func (s *Server) servePublic(pattern string, handler http.Handler) {
 }
 
 // exchange gives huma the caller's context with no copy of the request, and leaves read deadlines to the server's ReadTimeout.
+// On HTTP/2, each one that huma set would be a message to the goroutine that a whole connection shares.
 type exchange struct {
 	humaContext
 	ctx context.Context

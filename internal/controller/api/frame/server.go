@@ -16,11 +16,11 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
-	"github.com/palisade-cloud/palisade/internal/controller/api/h2"
 	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
@@ -163,7 +163,7 @@ func New(backend Backend, opts Options) *Server {
 		hostsAsked: share.NewBudget(hostsAsked),
 		unattended: share.NewBudget(unattendedChanges),
 	}
-	s.meter = meter.New(meter.Config{Processors: processors, RunQueue: s.Writes.RunQueue, Reads: s.Reads.Delay, Backlog: s.Writes.Backlog})
+	s.meter = meter.New(meter.Config{Processors: processors, RunQueue: s.Writes.RunQueue, Reads: s.Reads.Delays, Backlog: s.Writes.Backlog})
 	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
 	s.rollouts.start(backend.Peek)
 	s.vigil.read, s.streams.read = s.ReadFresh, s.ReadFresh
@@ -181,7 +181,11 @@ func New(backend Backend, opts Options) *Server {
 	return s
 }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !s.screen(w, r) {
+		s.mux.ServeHTTP(w, r)
+	}
+}
 
 // OpenAPI returns the API's description.
 func (s *Server) OpenAPI() *huma.OpenAPI { return s.Huma.OpenAPI() }
@@ -205,11 +209,15 @@ func NewServer(handler http.Handler, secure *tls.Config) *http.Server {
 			// Thousands of changes may wait on one connection for a dead host's lease.
 			MaxConcurrentStreams: 10_000,
 			SendPingTimeout:      30 * time.Second,
-			PingTimeout:          15 * time.Second,
 			WriteByteTimeout:     answerTime,
+			MaxReadFrameSize:     16 << 10, // each connection keeps a buffer of its largest frame
+			// Versions never repeat, so a table of headers costs more than it saves. Zero would mean the default.
+			// The decoder's table must keep its default, which clients use until they have seen the server's settings.
+			MaxEncoderHeaderTableSize: 1,
 		},
 	}
-	h2.Configure(server)
+	// The default scheduler looks at every open stream for each frame. This fails only for cipher suites that HTTP/2 bars.
+	_ = http2.ConfigureServer(server, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}) //nolint:staticcheck // nothing replaces it
 	return server
 }
 

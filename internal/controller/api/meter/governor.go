@@ -26,7 +26,7 @@ const (
 
 // governor finds the largest budget, the same for every tenant, with which requests are read promptly.
 type governor struct {
-	// These are of the requests that were read since the last review. shed were within their budgets, and refused only for being late.
+	// These are of the requests that were served or refused since the last review. shed were within their budgets, and refused only for being late.
 	spent, unread         time.Duration
 	served, refused, shed int
 
@@ -77,14 +77,10 @@ type given struct {
 	budget float64
 }
 
-// noteRead takes a request, and the mark of the census that last counted its tenant.
-func (g *governor) noteRead(now time.Time, unread time.Duration, refused bool, counted *time.Time) {
+// noteServed takes a request, and the mark of the census that last counted its tenant.
+func (g *governor) noteServed(now time.Time, unread time.Duration, counted *time.Time) {
 	g.unread += unread
-	if refused {
-		g.refused++
-	} else {
-		g.served++
-	}
+	g.served++
 	if now.Sub(g.censusAt) > memory {
 		g.censusAt, g.active, g.counted = now, g.counted, 0
 	}
@@ -103,7 +99,7 @@ func (g *governor) budget() float64 {
 
 // review ends a period, and reports whether an overload has begun.
 func (g *governor) review(now time.Time, passed, queued time.Duration) (overload bool) {
-	age := g.unread/time.Duration(max(g.served+g.refused, 1)) + queued
+	age := g.unread/time.Duration(max(g.served, 1)) + queued
 	last := stretch{1, passed, g.spent, age - g.age, queued - g.queued}
 	g.queued = queued
 	asked := float64(g.served+g.shed+1) / float64(g.served+1)
@@ -118,15 +114,13 @@ func (g *governor) review(now time.Time, passed, queued time.Duration) (overload
 		return false
 	}
 	g.late.add(last)
-	// The last period may end with the first requests after a burst, so it cannot show that there was none.
-	lasting := g.growing.arriving() > burst
 	// The first period began before the requests came, and one that is far longer than a review's is a stall.
 	if g.growing.add(last); g.late.reviews == 1 || g.growing.aged < 0 || passed > timing.Turn/4 {
 		g.growing = stretch{}
 	}
 	// If clients ask for no more than they did, a fault has taken the time, and it will pass.
 	steady := g.late.passed < timing.Recovery && float64(g.late.spent) < 1.25*g.usual*float64(g.late.arriving()+reviewGap)
-	return age >= tooLong && g.growing.reviews >= growingReviews && last.aged > 0 && lasting && g.growing.work() >= leastWork && !steady
+	return age >= tooLong && g.growing.reviews >= growingReviews && last.aged > 0 && g.growing.arriving() > burst && g.growing.work() >= leastWork && !steady
 }
 
 // begin takes what each tenant has lately used, and cuts the heaviest down to what can be served.

@@ -16,9 +16,9 @@ import (
 
 const (
 	// Request is about what the least request costs.
-	Request = 80 * time.Microsecond
+	Request = 150 * time.Microsecond
 	// Refusal is what one costs that is refused, among many.
-	Refusal = Request / 4
+	Refusal = Request / 2
 
 	// memory is how long use takes to fade to 1/e.
 	memory = timing.Turn
@@ -29,11 +29,10 @@ const (
 	// heeded is how long a pace takes to reach a client, and to slow what arrives from it.
 	heeded     = timing.Retry / 2
 	longestGap = 2 * memory
-	// In an overload, ever lighter tenants are refused as the delay grows from shedFrom to shedAll. One that is quiet, or has half an equal part, never is.
+	// In an overload, ever lighter tenants are refused as the queue of reads grows from shedFrom to shedAll. One that is quiet, or has half an equal part, is spared
+	// unless so many tenants wait that even it would be late.
 	shedFrom, shedAll = 3 * standing / 2, 7 * standing / 2
 	quiet             = float64(Request/4) / float64(memory)
-	// mostRefused requests for each that is served take about as long as that one does.
-	mostRefused = 6
 
 	// Processors are short once input waits for shortWait on average. They are taken to stay so for shortFor, since the budget itself ends the waits.
 	shortWait, shortFor = 500 * time.Microsecond, 10 * time.Second
@@ -48,8 +47,8 @@ type Config struct {
 	Processors int
 	// RunQueue is how long input has lately waited for a processor.
 	RunQueue func() time.Duration
-	// Reads, if set, is how long the reads that have been admitted will take.
-	Reads func() time.Duration
+	// Reads, if set, is how long the reads that have been admitted will take, and how long one for each of their tenants will.
+	Reads func() (all, round time.Duration)
 	// Backlog reports that writes have piled up in an outage, which is no overload.
 	Backlog func() bool
 }
@@ -132,8 +131,8 @@ func (m *Meter) Admit(now time.Time, p Payer, cost, unread time.Duration) Verdic
 	v, l := m.judge(now, p, cost, unread), &m.lanes[p.Kind]
 	if !v.Refused {
 		m.charge(now, p, cost, 1)
+		l.noteServed(now, unread, &l.tenants.get(p.Tenant).counted)
 	}
-	l.noteRead(now, unread, v.Refused, &l.tenants.get(p.Tenant).counted)
 	return v
 }
 
@@ -145,11 +144,7 @@ func (m *Meter) Screen(now time.Time, p Payer, unread time.Duration) Verdict {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.review(now)
-	v, l := m.judge(now, p, 0, unread), &m.lanes[p.Kind]
-	if v.Refused {
-		l.noteRead(now, unread, true, &l.tenants.get(p.Tenant).counted)
-	}
-	return v
+	return m.judge(now, p, 0, unread)
 }
 
 // Judge is Admit for a request that has been charged for, and has since waited while its payer's others ran.
@@ -240,23 +235,28 @@ func (m *Meter) judge(now time.Time, p Payer, cost, unread time.Duration) Verdic
 	}
 	each := (token.use + cores(max(cost, Request))) / (token.requests + 1)
 	gap := time.Duration(each / budget * max(over*over, 1) * float64(memory)) // several clients may each keep to the pace
-	// Clients that heed no pace must not turn all the controller's work into refusals. Their connections are paused for what they waste.
-	mayRefuse := l.refused <= mostRefused*l.served
+	// Clients that heed no pace must not turn all the controller's work into refusals, unless service has a queue to work on. Their connections are paused for what they waste.
+	queued, round := m.queued(p.Kind)
+	mayRefuse := l.refused <= l.served || queued > standing
 	refused := over > 1.2 && (budget < l.budget() || mayRefuse)
 	// A budget takes a while to follow the load, and says little of tenants that send a request a second. This bounds the delay meanwhile.
-	if l.fair > 0 && !refused && mayRefuse && over > 0 && tenant.use > max(l.equalPart()/2, quiet) {
-		room := 1 - float64(unread+m.queued(p.Kind)-shedFrom)/float64(shedAll-shedFrom)
-		if refused = over > 1.2*room; refused {
+	// What lies unread is left there, since to refuse it would take the time that service needs.
+	if l.fair > 0 && !refused && queued > shedFrom {
+		room := 1 - float64(queued-shedFrom)/float64(shedAll-shedFrom)
+		if refused = round > shedAll || over > max(1.2*room, 0) && tenant.use > max(l.equalPart()/2, quiet); refused {
 			l.shed++
 		}
+	}
+	if refused {
+		l.refused++
 	}
 	return Verdict{Refused: refused, Gap: min(gap, longestGap)}
 }
 
 // queued leaves writes out, since the scheduler bounds their queue.
-func (m *Meter) queued(k Kind) time.Duration {
+func (m *Meter) queued(k Kind) (all, round time.Duration) {
 	if k != Read || m.cfg.Reads == nil {
-		return 0
+		return 0, 0
 	}
 	return m.cfg.Reads()
 }
@@ -297,7 +297,8 @@ func (m *Meter) review(now time.Time) {
 	}
 	for i := range m.lanes {
 		l := &m.lanes[i]
-		if l.review(now, min(passed, timing.Recovery), m.queued(Kind(i))) && (Kind(i) == Read || !m.cfg.Backlog()) {
+		queued, _ := m.queued(Kind(i))
+		if l.review(now, min(passed, timing.Recovery), queued) && (Kind(i) == Read || !m.cfg.Backlog()) {
 			l.divide(now)
 		}
 		l.overloaded.Store(l.fair > 0)

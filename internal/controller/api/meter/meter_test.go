@@ -14,7 +14,7 @@ import (
 
 var start = time.Unix(1e9, 0)
 
-// best is the requests a second that the modelled controller serves with its one core. A refusal costs a sixth as much.
+// best is the requests a second that the modelled controller serves with its one core. A refusal costs two thirds as much.
 const best = float64(time.Second / meter.Request)
 
 func payer(tenant int, token uint64) meter.Payer {
@@ -81,7 +81,7 @@ func (m model) run(length int) []second {
 				paces[r.tenant].gap, paces[r.tenant].until = v.Gap, free+2*time.Second+v.Gap
 			}
 			if free += meter.Request; v.Refused {
-				free -= meter.Request * 5 / 6
+				free -= meter.Request / 3
 				refuse(r.tenant)
 			} else {
 				s.served++
@@ -117,13 +117,13 @@ func (s *second) age(percent int) time.Duration {
 
 func TestAFloodIsServedAtNearlyTheBestRateAndSoonForgotten(t *testing.T) {
 	for name, m := range map[string]model{
-		"uneven tenants": {tenants: 2000, skew: 0.9, load: flood(4), promptFrom: 6},
-		"many tenants":   {tenants: 9000, skew: 0.9, load: flood(4), promptFrom: 7},
+		"uneven tenants": {tenants: 2000, skew: 0.9, load: flood(4), promptFrom: 9},
+		"many tenants":   {tenants: 9000, skew: 0.9, load: flood(4), promptFrom: 17},
 		"even tenants":   {tenants: 500, load: flood(4), promptFrom: 8},
 		"a few tenants":  {tenants: 3, load: flood(4), promptFrom: 8},
 		"one tenant":     {tenants: 1, load: flood(4), promptFrom: 8},
 		"a slight flood": {tenants: 2000, skew: 0.9, load: flood(1.2), promptFrom: 8},
-		"a great flood":  {tenants: 2000, skew: 0.9, load: flood(10), promptFrom: 8},
+		"a great flood":  {tenants: 2000, skew: 0.9, load: flood(10), promptFrom: 17},
 	} {
 		t.Run(name, func(t *testing.T) {
 			served := 0

@@ -123,17 +123,18 @@ func TestTheDelayFollowsThePaceOfTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns := NewTurns(4)
 		var all sync.WaitGroup
-		for tenant := range id.Tenant(2000) {
+		for n := range id.Tenant(2000) {
 			all.Go(func() {
-				defer turns.Take(t.Context(), Holder{tenant, 1}, time.Second)()
+				defer turns.Take(t.Context(), Holder{n % 100, 1}, time.Second)()
 				time.Sleep(time.Millisecond)
 			})
 		}
 		time.Sleep(400 * time.Millisecond)
-		delay, began := turns.Delay(), time.Now()
+		delay, round := turns.Delays()
+		began := time.Now()
 		all.Wait()
-		if took := time.Since(began); delay < took*9/10 || delay > took*11/10 {
-			t.Errorf("the delay was to be %v, and was %v", delay, took)
+		if took := time.Since(began); delay < took*9/10 || delay > took*11/10 || round < 22*time.Millisecond || round > 28*time.Millisecond {
+			t.Errorf("the delay was to be %v, in rounds of %v, and was %v", delay, round, took)
 		}
 	})
 }

@@ -15,7 +15,7 @@ import (
 // Turns lets a few requests work at once. Those that wait are served in rounds, by tenant and then by token, so a request waits
 // behind one of each other's at most, however many they send. Work cannot be interrupted, so the last free turn is for a tenant that has none.
 type Turns struct {
-	waiting atomic.Int64
+	waiting, inRound atomic.Int64 // requests, and their tenants
 	// gap is the usual time.Duration between one waiter's turn and the next's.
 	gap atomic.Int64
 	// spareLines are empty. Their clocks keep old readings, since only differences count.
@@ -138,6 +138,7 @@ func (t *Turns) enqueue(l *line, token uint64) *waiter {
 	w.place = w.queue.waiters.PushBack(w)
 	if l.place == nil {
 		l.place = t.round.PushBack(l)
+		t.inRound.Add(1)
 	}
 	t.waiting.Add(1)
 	return w
@@ -161,6 +162,7 @@ func (t *Turns) dequeue(l *line, w *waiter) {
 	if len(l.tokens) == 0 {
 		t.round.Remove(l.place)
 		l.place = nil
+		t.inRound.Add(-1)
 	}
 	w.queue, w.place = nil, nil
 	t.waiting.Add(-1)
@@ -218,8 +220,11 @@ func (l *line) clock(now time.Time, more int) time.Duration {
 	return l.worked
 }
 
-// Delay is about how long it will take until all that wait now have had a turn, if turns are brief.
-func (t *Turns) Delay() time.Duration { return time.Duration(t.waiting.Load() * t.gap.Load()) }
+// Delays is about how long it will take until all that wait now have had a turn, and until each of their tenants has had one, if turns are brief.
+func (t *Turns) Delays() (all, round time.Duration) {
+	gap := t.gap.Load()
+	return time.Duration(t.waiting.Load() * gap), time.Duration(t.inRound.Load() * gap)
+}
 
 // Waiting is how many requests wait for a turn.
 func (t *Turns) Waiting() int { return int(t.waiting.Load()) }

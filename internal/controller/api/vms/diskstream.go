@@ -151,6 +151,7 @@ func mayGoOnExporting(c *frame.Caller, st *store.View, disk id.Disk) error {
 }
 
 func relayOut(c *frame.Caller, from io.Reader, disk id.Disk) error {
+	c.Answer.Large = true
 	if !c.Answer.Begin() {
 		return nil // it has been answered
 	}
