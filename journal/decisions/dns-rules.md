@@ -27,7 +27,29 @@ The first three rows depart from the plan, which had a prototype. They were deci
 
 A SYN begins its flow again. A closed connection's record stays for days, so a VM could otherwise call an address for ever from one port.
 
+## What it costs
+
+The aims were under 1 ms more for a lookup, and under 5% of other flows' packet rate. Both are met, but for a VM's very first lookup, which makes its table: that took 1.6 to 4.5 ms, against 0.8 before.
+
+`BenchmarkLookup` and `BenchmarkBesideNames` ran on a quiet 32-core VM, in turn with the commit before names. Each figure is in µs, and is the median of three runs, with the worst in brackets. Each lookup is of a new name, from a namespace VM to a resolver on the same machine.
+
+| | before names | now, with no names | now, with 200 on one port |
+| --- | --- | --- | --- |
+| a small packet, on one host | 6.4 (6.7) | 6.6 (6.7) | 6.8 (6.9) |
+| between two hosts | 15.6 (16.4) | 15.7 (15.8) | 15.3 (15.4) |
+| masqueraded; in the last column, by a name | 11.6 (11.8) | 12.0 (15.0) | 11.8 (14.5) |
+| a masqueraded flow's first packet, likewise | 27.2 (27.9) | 26.5 (30.3) | 54.1 (60.1) |
+
+| a lookup | before names | by a wildcard |
+| --- | --- | --- |
+| p50 | 587 (587) | 593 (687) |
+| p99 | 1,055 (1,055) | 1,246 (1,285) |
+
+The differences in the first three rows are near the noise, and one run's masqueraded packets were a quarter slower, with names and without. A flow by a name pays about 0.14 µs for each rule for a name on its port that is tried before its own, at its first packet and after each change.
+
 ## What went wrong
 
 - The program loaded on Linux 7.3 and not on 6.1, which takes no map's key from a global function's memory. The key is now built on the stack.
 - A guest may ask for the name `*.pypi.org` itself. Its own digest would be the wildcard's, and would have opened a private address.
+- The simulation reported a query that passed after its revocation. A wide entry of an address list held the resolver, and the record knew only of the addresses that other probes used.
+- The first benchmark showed no cost for 200 names, since its caller had another rule for anywhere. It now checks that.
