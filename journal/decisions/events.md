@@ -24,6 +24,18 @@ So the commands that can change a state name the VM, and its state is recorded a
 The first guess was that reports and lost leases cover everything. The random histories check after each command that every lasting state has been told, and all 15 failed. The causes were an edit of a VM whose host is already dark, a discarded disk, a host that is declared off, and a VM held off for a transfer.
 One inexactness is left. If the host has just changed its address, the disk is growing, or a restore is held, `running` is told at the report, a moment before a read says so.
 
+## What 10,000 readers cost
+
+`palisade-lab bench workloads/kestrel-peak.json --duration 12s --event-readers N` ran three times each way, in turn, on 32 virtual cores. The readers covered all 9,000 tenants, and took about 78,000 events in each run.
+
+| readers | controllers' cores | p50, ms | p99, ms | seconds that the cores waited for their host |
+| --- | --- | --- | --- | --- |
+| none | 6.54, 5.44, 5.64 | 13, 41, 31 | 55, 226, 175 | 15, 151, 124 |
+| 10,000 | 5.30, 5.54, 5.74 | 63, 44, 36 | 196, 120, 118 | 215, 195, 167 |
+
+No change was refused. One run each way failed, because the machine could not keep time. Only the first run had the machine to itself, and both the times and the cores follow the last column.
+So no cost shows in the controllers' CPU, but these runs cannot prove that it is under 10% in time to enforced. That needs a quiet machine. Many readers of one tenant have not been measured.
+
 ## A VM's ttl
 
 The leader logs it with the ends of rules, after the tenant's own due rules, and the command names the time by which the VM must have been due. So the log's order decides between an extension and the end.
