@@ -140,6 +140,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Usage](decisions/usage.md)
 - [Windows in pages, and the feed in segments](decisions/windows.md)
 - [Witnesses](decisions/witnesses.md)
+- [What a zone's return waited for](decisions/zone-return.md)
 
 ## Measurements and audits
 
