@@ -32,6 +32,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One cluster clock](decisions/cluster-clock.md)
 - [A cold return](decisions/cold-return.md)
 - [Keeping the collector out of the applier's way](decisions/collections.md) (partly superseded)
+- [Why a commit was slow, and what starts a spell](decisions/commit-path.md)
 - [A trail with every effect](decisions/complete-trail.md)
 - [A console that acts](decisions/console-that-acts.md)
 - [One owner for each name under .internal](decisions/delegated-zones.md)
