@@ -100,8 +100,8 @@ func (w *window) expected() time.Duration { return w.path + min(2*w.jitter, timi
 // adapt sizes the window by a write's trip. The applier's idle time counts as a line of less than nothing.
 func (w *window) adapt(now time.Time, t trip) {
 	line, crowding, least := t.line-t.idle, w.crowding(t), min(w.processors*leastWindow, restWindow/4)
-	// A controller that has a small part of the log is not why there is a line.
-	floor, used := min(max(t.elsewhere/8, slowWindow), restWindow/4), t.load
+	// A controller that has a small part of the log is not why there is a line. Until that part is known, it keeps what one tenant may have.
+	floor, used := min(max(t.elsewhere/8, int(ownRate*requestCost*w.quickest.Seconds()), slowWindow), restWindow/4), t.load
 	if w.lag > 0 && w.lag < mostLag {
 		line = min(line, max(line-w.lag-timing.Beat, 0))
 	}
@@ -111,7 +111,7 @@ func (w *window) adapt(now time.Time, t trip) {
 	switch {
 	case t.took-t.line > timing.SlowCommit:
 		// There may be a line that cannot be seen from here, at a disk or a link.
-		line, floor = t.took, slowWindow
+		line, floor = max(line, wholeLine+2*(t.took-t.line-timing.SlowCommit)), slowWindow
 		if t.backlog {
 			floor = restWindow / 4
 		} else if w.crowded(now) {
@@ -141,7 +141,9 @@ func (t trip) steer(size int, gain float64, needed, floor, rest int) int {
 	step := int(gain*float64(t.cost)) + 2*requestCost*t.cost/size
 	switch {
 	case gain < 0:
-		return max(min(size, needed)+step, min(size+t.cost, floor))
+		// Room that is not needed goes far sooner, but not all for one write that is a little slow.
+		unused := int(-16 * gain * float64(size) * float64(t.cost) / float64(t.load))
+		return max(min(size, max(needed, size-unused))+step, min(size+t.cost, floor))
 	case size < max(needed, rest):
 		return min(size+step, maxWindow)
 	}
