@@ -27,6 +27,7 @@ What the direct signal cannot see still needs the commit's time.
 
 - **A line at a disk or a link.** The window narrows past 200 ms, as before, and a tenant's part past 100 ms over the quickest.
   **Wrong guess:** that the quickest may drift up while nothing waits. A runaway's draining line raised it, and another token then waited 260 to 335 ms in three runs of five.
+- **One slow write.** A window at first fell at once to twice what was in use. One stale look at the line could so hold a lone tenant back for a second. Unused room now goes in proportion to the line.
 - **Another controller's flood.** It narrowed an innocent controller to 32 writes, and a lone tenant there waited 6 s. A controller now keeps an eighth of what the others have, and a tenant 1,000 writes a second.
 
 ## One slow controller
@@ -37,6 +38,37 @@ Its line reached 490 ms, so it narrowed its window to 128. That cured nothing, s
 **Wrong guess:** that every replica sees the same line. A follower now measures its lag from the leader's beats, and leaves that much out. In the model, a lag of 200 ms had cost half of all writes a refusal, and now costs none.
 Its answers also carry `Palisade-Lag-Ms`, and the Go client moves its reads and writes to the others. It leaves out only a minority, since the leader never lags itself and would get everything.
 A 503 was not used, since programs with one endpoint would get it in every collection.
+
+## In a full region
+
+Each column is one run of `region` on 33 machines, with its own seed. Other changes landed between them, and neighbours took up to a fifth of the hosts' time, so only the queue's rows are the window's own.
+
+| | 003a2f96, the old window | cab9fe83, the line | 5bf16a6e, and the lag |
+| --- | --- | --- | --- |
+| In the steady 30 s: the queue's mean, and that of the slowest 1%, ms | 61, 898 | 34, 1,133 | 0.6, 8.7 |
+| Refused then | 22 | 822 | none |
+| Refused in the burst and the 5 s after it | 1,453 | 913 | 38 |
+| Refused from the job's start | 28,520 | 20,792 | 15,392 |
+| Small tenants' p99 during the job, ms | not read | 7,799 | 1,147 |
+
+## The job of 30,000 VMs
+
+**The goal is missed:** about half of its creates are refused, and small tenants' p99 is 1.1 s where it was 0.4. Three causes were found, one behind the other.
+
+1. Its part of the window was 16 writes, as above.
+2. Once it got through, the leader's tracker stood still for seconds. For each create it looked at every host that was loading the tenant. `BenchmarkConfirmJob` has 1.6 ms a create for that, and 0.2 µs without.
+3. It now waits mostly for credit, and rightly. Each create goes to all the tenant's hosts, and placement takes the tenant to all 12,000. That is about 300 million deliveries in 6 s.
+   At the half that was served, controllers sent 132 MB/s each where they had sent 59, and the hosts' machines 97 where they had sent 34. Barriers took 357 ms, and the slowest applier was idle for 0 to 8% of its time.
+
+So more credit would only delay others further. What is left is to make the job smaller. If placement preferred the 2,000 or so hosts that already hold the tenant, it would need a fifth of the deliveries and no loads.
+That was not tried. It would put more of one tenant on each host, which is a change for users.
+
+**Wrong guess:** that creates and deletes hold steady work back, now that they cost two edits of credit. In the 45 s before the job, writes waited for credit in one second of the second run, and in none of the third.
+
+## A backlog
+
+After an outage a busy tenant's revocations ended with the last grants, after 6 s. Its part of the window left them an eighth of the log, while others' grants took the rest.
+That part no longer binds revocations while many tenants' ordinary writes wait. In the model they end after 1.5 s, and not 4.0.
 
 ## Floods
 
@@ -62,3 +94,11 @@ All late refusals come from a flood's first second. Any queue of under 4,096 wri
 | And a write waits only 250 ms while revocations are being refused | 687; 376 |
 
 To look at waiting revocations each 50 ms, and not each 100, halved the refusals that took over 100 ms. It also refused revocations that would have been served, and some that a slow controller should have sent on, so it was dropped.
+
+On real controllers, the refusals that reached them fell from about 9,000 a second to 3,200. **Yet `flood-changes` served 71% of its best, where it had served 70%.** Those are single runs, and the second lost 330 core-seconds to its machine's host.
+`flood-creates` served 94% in a run like it, and its slowest refusals took 3.1 s, before the last table's changes.
+
+## Left as it is
+
+`held-swaps` could be ended by letting swaps pass a swamped host, as revocations do. That host would then shed their tenant, which turns a delay into dropped packets.
+`kestrel-peak --rate 10000` had a p99 of 185 ms in one run at a82901a4, of which the queue took 0.1 and the commit 13. The rest is in barriers, with the busiest worker at 0.97 of a core.
