@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -206,6 +208,26 @@ func TestAnAddressThatAHostGainedIsShutOnceARestoreHasDeclaredItOff(t *testing.T
 		w.await(timing.Lease, "the restored cluster to let VMs reach the address", func() bool { return unbarred })
 		w.await(6*timing.Lease, "the address to take calls again", func() bool { return confirmed })
 	})
+}
+
+// A host's first list is made at its upgrade, and admits all that it has then. Only a backup of an earlier release can be older than that.
+func TestKnownABackupFromBeforeAHostsFirstListForgetsItsAddress(t *testing.T) {
+	gained, file := policy.Addr(198<<24|51<<16|100<<8|7), filepath.Join(t.TempDir(), reachable.File)
+	var open bool
+	restoreStory(t, func(w *world, _, second *host) {
+		second.agent.handle(func(now time.Time) { second.agent.core.SetAddresses(now, []policy.Addr{gained}) })
+		reachable.OpenOnHost(file, "first boot", []policy.Addr{gained}, slog.Default())
+	}, func(w *world, first, second *host) {
+		w.lasting(4*timing.Lease, second.powerOff())
+		w.pass(2 * timing.Lease)
+		w.administer(apply.Command{DeclareHostOff: &apply.HostCommand{Host: second.id}})
+		w.every(func() time.Duration { return 50 * time.Millisecond }, func() bool {
+			list, err := reachable.Read(file)
+			open = open || err == nil && first.serves(w.tenants[0]) && !first.outside.Closes(gained) && slices.Contains(reachable.Admitted("second boot", list), gained.IP())
+			return true
+		})
+	})
+	known.Issue(t, open)
 }
 
 func TestNoHostServesInTheHoldIfAnotherHasMovedSinceTheBackup(t *testing.T) {
