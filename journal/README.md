@@ -139,6 +139,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [How a change reaches the hosts](decisions/update-scheme.md)
 - [The upgrade from 0.2.3](decisions/upgrade.md) (superseded)
 - [Usage](decisions/usage.md)
+- [What a barrier waits for on its way to hosts](decisions/waits-at-hosts.md)
 - [Windows in pages, and the feed in segments](decisions/windows.md)
 - [Witnesses](decisions/witnesses.md)
 - [What a zone's return waited for](decisions/zone-return.md)
