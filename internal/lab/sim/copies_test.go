@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -142,6 +143,15 @@ func TestARackThatWasCutOffIsSentWhatItMissedOnce(t *testing.T) {
 		w.addGroups(tenant, groups)
 		w.toggle(timing.Off)
 		w.await(recovery, "their leases", func() bool { return !slices.ContainsFunc(hosts, func(h *host) bool { return !h.leased() }) })
+		for _, g := range w.truth.GroupIDs(tenant.id, "", 2*groups).Items {
+			for _, h := range hosts {
+				for _, r := range w.truth.Group(tenant.id, model.GroupRef{ID: g}).Rules {
+					if r.Lo == 2000 && !slices.Contains(h.tables[tenant.id].NewestRules(g), r) {
+						w.fail(StaleLease, "%s lacks a rule of group %d", h.name, g)
+					}
+				}
+			}
+		}
 		// Each host's first turn brings 16 parts, and the segment's end may move once while they return.
 		if copies := float64(sent-len(hosts)*16*wire.PartSize) / size; copies < 0.5 || copies > 2.5 {
 			w.fail(Progress, "the replicas sent it the changes %.1f times", copies)
