@@ -80,7 +80,7 @@ func countTurns(t *testing.T, turns *share.Turns) (n int) {
 	}
 }
 
-func TestAFloodOfReadsIsServedAtFullRateAndTheRestIsRefusedAtOnce(t *testing.T) {
+func TestAFloodThatQueuesForTurnsIsServedAtFullRateAndTheRestIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	const best, calm, flood = 1000, time.Second, 3 * time.Second
 	c := apitest.Start(t)
@@ -94,6 +94,7 @@ func TestAFloodOfReadsIsServedAtFullRateAndTheRestIsRefusedAtOnce(t *testing.T) 
 		synctest.Test(t, func(t *testing.T) {
 			backend, listener := &laborious{Backend: c.Backend}, pipes{dialled: make(chan net.Conn)}
 			routes := api.New(backend, api.Options{})
+			routes.Reads.LetPass(0) // Here a read takes no processor, so only turns can stand for those.
 			backend.takes = time.Duration(countTurns(t, routes.Reads)) * time.Second / best
 			server := frame.NewServer(routes, &tls.Config{Certificates: c.HTTP.TLS.Certificates, SessionTicketsDisabled: true})
 			go server.ServeTLS(listener, "", "") //nolint:errcheck // it ends when it is closed

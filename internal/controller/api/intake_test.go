@@ -56,20 +56,3 @@ func TestAConnectionIsReadBeforeMostOfAnotherClientsMany(t *testing.T) {
 		}
 	})
 }
-
-func TestSmallReadsShareATurn(t *testing.T) {
-	t.Parallel()
-	c := apitest.Start(t)
-	synctest.Test(t, func(t *testing.T) {
-		server, turns := api.New(c.Backend, api.Options{}), 0
-		server.Yield = func() { turns++ }
-		conn := must(server.Listen(&talkers{from: "192.0.2.1:1"}).Accept())
-		defer conn.Close()
-		for range 40 {
-			must(conn.Read(make([]byte, 512)))
-		}
-		if turns != 10 {
-			t.Errorf("20 KiB took %d turns", turns)
-		}
-	})
-}

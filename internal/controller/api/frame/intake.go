@@ -78,8 +78,7 @@ type intakeConn struct {
 	urgent  atomic.Bool
 	wasted  atomic.Int64 // a time.Duration that the meter has yet to be told of
 	written atomic.Int64 // since it last yielded
-	// These are its reader's: the bytes that are left of its turn, and more for the next.
-	left, extra int
+	extra   int          // bytes for its next turn
 }
 
 func intakeIn(ctx context.Context) *intakeConn {
@@ -93,24 +92,19 @@ func intakeIn(ctx context.Context) *intakeConn {
 // Read lets all else run before it hands input on, since Go has no priorities for goroutines.
 func (c *intakeConn) Read(p []byte) (int, error) {
 	l, ranked := c.intake, c.ranked()
-	// TLS may ask for only a few hundred bytes at a time, so a turn lasts for as many reads as its bytes do.
-	begins := c.left <= 0
-	if begins {
-		c.left = c.turnBytes(len(p)) + c.extra
+	switch {
+	case c.uploading.Load():
+	case ranked:
+		p = p[:min(len(p), rankedBytes+c.extra)]
+	default:
+		p = p[:min(len(p), intakeBytes+c.extra)]
 	}
-	p = p[:min(len(p), c.left)]
 	n, err := c.Conn.Read(p)
 	if err != nil {
 		return n, err
 	}
-	if c.left -= n; n < len(p) {
-		c.left = 0
-	}
 	if err := c.payForWaste(time.Duration(n) * readByte); err != nil {
 		return 0, err
-	}
-	if !begins {
-		return n, nil
 	}
 	waited := c.arrivals.Age(time.Now())
 	if c.extra = 0; n == len(p) || waited > prompt {
@@ -124,16 +118,6 @@ func (c *intakeConn) Read(p []byte) (int, error) {
 	}
 	l.server.Writes.NoteRunQueue(waited)
 	return n, nil
-}
-
-func (c *intakeConn) turnBytes(wanted int) int {
-	switch {
-	case c.uploading.Load():
-		return wanted
-	case c.ranked():
-		return rankedBytes
-	}
-	return intakeBytes
 }
 
 // takeTurn returns how long all else ran. A ranked connection does not wait for others' turns.

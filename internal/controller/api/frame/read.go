@@ -13,17 +13,14 @@ import (
 
 // Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
 const (
-	dearTurns = 2 // of each kind
-	// mostReadTurns bounds the plain reads, since each may hold 16 MiB that is not yet charged for.
-	mostReadTurns = 16
+	readTurns, dearTurns = 4, 2 // of each kind
+	// mostPassing bounds the plain reads that run with no turn, since each may hold 16 MiB that is not yet charged for.
+	mostPassing = 16
 	// A plain read is charged by the clock, up to longestPlain. Any more is likely time without a processor.
 	longestPlain = 2 * time.Millisecond
 	// turnPatience is under the client's AttemptTimeout, so that a busy controller is not taken for dead.
 	turnPatience = 1500 * time.Millisecond
 )
-
-// readTurns leaves processors free for the log, whose goroutines would otherwise wait behind all the reads that one answer of the leader wakes.
-func readTurns(processors int) int { return min(max(processors/2, 2)+1, mostReadTurns) }
 
 // Turns returns the turns that plain reads take, and those of dearer work, so that a test can tell which a request needs.
 func (s *Server) Turns() (common *share.Turns, others []*share.Turns) {
@@ -42,7 +39,10 @@ func (c *Caller) InTurn(ctx context.Context, turns *share.Turns, work func() err
 	c.EndTurn()
 	s := c.Server
 	plain := turns == s.Reads
-	if c.leave = turns.Take(ctx, c.Payer, turnPatience); c.leave == nil {
+	if c.leave = turns.Pass(); c.leave == nil {
+		c.leave = turns.Take(ctx, c.Payer, turnPatience)
+	}
+	if c.leave == nil {
 		return Overloaded()
 	}
 	if c.Request.Method != http.MethodGet {

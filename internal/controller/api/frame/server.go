@@ -153,7 +153,7 @@ func New(backend Backend, opts Options) *Server {
 		mux:        http.NewServeMux(),
 		logBudget:  rate.NewLimiter(20, 200),
 		Memory:     cmp.Or(opts.Memory, NewRequestMemory()),
-		Reads:      share.NewTurns(readTurns(processors)),
+		Reads:      share.NewTurns(readTurns),
 		LookBacks:  share.NewTurns(dearTurns),
 		LongReads:  share.NewTurns(dearTurns),
 		Files:      share.NewTurns(dearTurns),
@@ -166,6 +166,7 @@ func New(backend Backend, opts Options) *Server {
 	s.meter = meter.New(meter.Config{Processors: processors, RunQueue: s.Writes.RunQueue, Reads: s.Reads.Delays, Backlog: s.Writes.Backlog})
 	s.quorumWait.after, s.checkWait.after = QuorumTimeout, checkTimeout
 	s.rollouts.start(backend.Peek)
+	s.Reads.LetPass(min(processors+readTurns, mostPassing))
 	s.vigil.read, s.streams.read = s.ReadFresh, s.ReadFresh
 	s.Metrics = newMetrics(s)
 	s.Huma = huma.NewAPI(humaConfig(), adapter{s})

@@ -17,7 +17,9 @@ import (
 type Turns struct {
 	waiting, inRound atomic.Int64 // requests, and their tenants
 	// gap is the usual time.Duration between one waiter's turn and the next's.
-	gap atomic.Int64
+	gap     atomic.Int64
+	passes  atomic.Int64 // that are free
+	endPass func()
 	// spareLines are empty. Their clocks keep old readings, since only differences count.
 	spareLines, spareWaiters sync.Pool
 
@@ -70,6 +72,22 @@ func NewTurns(n int) *Turns {
 	}
 	t.spareWaiters.New = func() any { return &waiter{granted: make(chan struct{}, 1), overdue: time.NewTimer(time.Hour)} }
 	return t
+}
+
+// LetPass allows n requests besides to work with no turn. A turn that is handed to a waiter stands unused until that one
+// runs, so with turns alone a busy process would serve only a few requests for each round of its run queue.
+func (t *Turns) LetPass(n int) {
+	t.passes.Store(int64(n))
+	t.endPass = func() { t.passes.Add(1) }
+}
+
+// Pass is Take without a wait. It returns nil if as many are passing as may.
+func (t *Turns) Pass() (end func()) {
+	if t.passes.Add(-1) < 0 {
+		t.passes.Add(1)
+		return nil
+	}
+	return t.endPass
 }
 
 // Take waits for a turn, and returns the function that ends it. It returns nil if ctx ends first, or if it stands
@@ -221,7 +239,11 @@ func (l *line) clock(now time.Time, more int) time.Duration {
 }
 
 // Delays is about how long it will take until all that wait now have had a turn, and until each of their tenants has had one, if turns are brief.
+// Both are zero while a request could pass, since a queue then stands for want of a processor, and refusals would only take more of those.
 func (t *Turns) Delays() (all, round time.Duration) {
+	if t.passes.Load() > 0 {
+		return 0, 0
+	}
 	gap := t.gap.Load()
 	return time.Duration(t.waiting.Load() * gap), time.Duration(t.inRound.Load() * gap)
 }

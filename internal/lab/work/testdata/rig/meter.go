@@ -34,6 +34,9 @@ func (r *reader) send(q request, taken ...*share.Turns) *outcome {
 	ended, cancel := context.WithCancel(context.Background())
 	cancel()
 	for _, turns := range taken {
+		for end := turns.Pass(); end != nil; end = turns.Pass() {
+			defer end()
+		}
 		for other := id.Tenant(1); ; other++ {
 			end := turns.Take(ended, share.Holder{Tenant: other}, time.Hour)
 			if end == nil {
