@@ -57,6 +57,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)
 - [Keeping history](decisions/history.md)
 - [Knowing that hosts have fallen behind](decisions/host-lag.md) (partly superseded)
+- [Which HTTP server, and what a read waits for](decisions/http2.md)
 - [Identity: who may speak, and how a machine gets in](decisions/identity.md)
 - [What a change revokes, grants and costs](decisions/impact.md)
 - [A whole fleet joins at once](decisions/joins.md)

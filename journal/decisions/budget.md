@@ -40,7 +40,7 @@ On real controllers, `flood-reads` still collapsed with that design: 567 reads a
 
 ## One tenant's flood
 
-The pools keep their rule that a tenant gets half of each, since that is what leaves a turn free for another tenant when nothing is short. The budget bounds their sum.
+The pools at first kept their rule that a tenant gets half of each. [They no longer do](#floods-of-reads).
 The revocations' connection needs no header: a connection is ranked by the class of its last request. A program that makes one call at a time keeps to one connection, and is spared a handshake.
 
 ## Results
@@ -62,3 +62,45 @@ Each figure is one run on 32 cores. 0.5.0 ran with the same bench. No run kept t
 `flood-reads` probably still collapses at full size, though its scaled copy recovers. We have no trace of that run. Its 9,000 tenants are the case that the model finds hardest, and reads that lie unread for seconds are then sent again to other controllers.
 
 `api-flood` misses its 1.5 times at p95, and we did not trace that tail. The flooding tenant got almost nothing but refusals for its dear requests.
+
+## Floods of reads
+
+This supersedes what the results above say of reads.
+
+**Turns are now one queue, served in rounds** by tenant and by token. They were three channels, so a turn took up to three wake-ups to hand over.
+The half shares are gone. One rule is left, that the last free turn is for a tenant that has none, since no budget can interrupt a second's work on a policy file.
+
+**The meter sheds by the length of that queue,** which it knows at each arrival from the pace of the turns. As the queue grows from 30 to 70 ms it refuses ever lighter tenants. It counts no queue while a read could pass, so on the library's server this seldom acts.
+
+| what we tried | outcome |
+| --- | --- |
+| The queue's length, added to the time that requests lie unread | No overload was declared. A queue can grow by 3 s each second, which the governor took for a burst. It now keeps the two apart. |
+| Shedding all but the tenants that had been quiet | It refused a tenant at a sixth of its share. Those under half an equal part are spared. |
+| Sparing those always | With 9,000 tenants, their first requests alone probably made the queue of 2 s that one run showed. They are refused too once a round takes 70 ms. |
+| Shedding by the time that a request lay unread | If a refusal costs a sixth of a read, the model's worst delay at four times its best falls from seconds to 170 ms. At two thirds, it serves only 60 to 83% of its best. So this went with [our own HTTP/2 server](http2.md). |
+
+Each row is one run of `flood-reads` on 32 cores. None kept the promises about time.
+
+| server | reads that run may pass | intake's turn | best; served, a second | p99 of a refusal | recovery |
+| --- | --- | --- | --- | --- | --- |
+| ours | no | one read | 19,693; 25,128 | 812 ms | 2.2 s |
+| ours, refusing from the headers | no | one read | 18,803; 23,792 | 805 ms | 1.5 s |
+| the same | no | 2 to 16 KB | 21,076; 8,528 | 7.5 s | 8.0 s |
+| the library's | no | 2 KB | 15,801; 1,812 | 7.5 s | 4.5 s |
+| **the library's, as it is now** | yes | one read | 11,527; 4,666 | 28 s | not within 10 s |
+
+The last run's machine waited 270 core-seconds for its host, where the others waited under 5, so it compares poorly. It alone dropped allowed packets: 13.
+
+**`flood-reads` therefore still collapses.** Two wrong guesses cost the most:
+
+- **That a turn of intake should count bytes.** It takes one read, and TLS asks for only a few hundred bytes at a time while records are small. That slowness was what kept reading from outrunning service. The third row also has other work's later changes, so it does not prove that alone.
+- **That one queue would end the convoy.** In the fourth row the meter's trace shows a queue of 1 to 5 s, and no read admitted for seconds. A waiter that is given a turn runs next only if its giver wakes nobody else first, and the library's handlers always do. So each turn probably waited for a round of the run queue, which was full of refusals.
+
+The next thing to try is the fourth row with one read to a turn of intake, and a giver that yields as it hands its turn over, so that service goes before refusals.
+
+### What is left
+
+- **One tenant's flood** (`api-flood`) still misses its goal. On the library's server, the other tenant's p95 was 8.1 ms in one run, before reads could pass again. With our own server, the other tenant's p95 was 19.9 ms beside all seven excesses, against 4.1 when calm. It was 14.8 beside the four that need dear work, and 7.4 to 8.5 beside each of the others, with those four runs at once on one machine.
+  So no one excess is the cause. Most slow revocations came in the first 10 s, while the heap grew by 500 MB, so the collector is the first suspect. That was not traced.
+- **The backlog after an outage** no longer stands in the sockets. In one run of `outage-backlog` with our own server, requests lay unread for 55 ms on average, and queued for the log for 783. Counted from the first answer, half of the revocations were confirmed in 2.0 s and the last in 6.4, against a goal of 3.
+  A busy tenant's revocations were held to an eighth of the log's window. That has since been changed, and not measured again.
