@@ -31,7 +31,9 @@ func TestAChangeIsConfirmedWhileItsHostTakesInANeighboursLargeOne(t *testing.T) 
 				var grant, revoke, large, small draft
 				grant.addRule(quiet.groups[0], fromOutside)
 				revoke.removeRule(quiet.groups[0], fromOutside)
-				small.addRule(noisy.groups[0], fromOutside)
+				small.addRule(noisy.groups[0], policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: 2999, Hi: 2999})
+				rules := func() int { return len(h.tables[noisy.id].Rules(noisy.groups[0])) }
+				had := rules()
 				for port := range c.rules {
 					large.addRule(noisy.groups[0], policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: 3000 + port, Hi: 3000 + port})
 				}
@@ -55,6 +57,9 @@ func TestAChangeIsConfirmedWhileItsHostTakesInANeighboursLargeOne(t *testing.T) 
 					h.stopAgent()()
 				}
 				w.pass(slow)
+				if gained := rules() - had; gained != int(c.rules)+1 {
+					w.fail(Progress, "the host has gained %d of the neighbour's rules", gained)
+				}
 				w.expectConfirmed(timing.Retry)
 				end()
 			})
