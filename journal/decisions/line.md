@@ -98,6 +98,10 @@ To look at waiting revocations each 50 ms, and not each 100, halved the refusals
 On real controllers, the refusals that reached them fell from about 9,000 a second to 3,200. **Yet `flood-changes` served 71% of its best, where it had served 70%.** Those are single runs, and the second lost 330 core-seconds to its machine's host.
 `flood-creates` served 94% in a run like it, and its slowest refusals took 3.1 s, before the last table's changes.
 
+At eec126c0, on a quiet machine with another seed, `flood-changes` served 5,884 a second, or 97% of its best. **That ratio flatters it:** the best had fallen from 8,070 to 6,077, for a reason that was not traced, and a82901a4 had served 5,625.
+Its refusals took 804 ms at p99, and it recovered in 0.8 s. `flood-creates` served 714 of 1,198, refused in 3.3 s at p99, and recovered in 3.5 s. So the goals are still missed.
+In `flood-changes` the line was then nearly always zero while the path took 100 to 300 ms, so the window did not see that queue.
+
 ## Left as it is
 
 `held-swaps` could be ended by letting swaps pass a swamped host, as revocations do. That host would then shed their tenant, which turns a delay into dropped packets.
