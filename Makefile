@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build bridge check test test-bridge test-race test-alone test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
+.PHONY: build bridge check test test-bridge test-race test-alone test-simulations test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -28,7 +28,7 @@ check: lint
 	go test -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SLOW))")
 	go test -run '^(TestFixedSeeds|TestConformance|TestDemo)$$' $(SLOW)
 
-test: test-race test-alone test-bridge
+test: test-race test-alone test-simulations test-bridge
 
 # Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
 # The state uses several goroutines only to load and to hash itself, which this one of its tests covers.
@@ -44,6 +44,8 @@ test-race:
 test-alone:
 	go test $(BENCH)
 	go test -run '^TestLargest' ./internal/controller/api ./internal/cli
+
+test-simulations:
 	go test -timeout 20m $(SIMULATIONS)
 
 # Each kind of careless client, beside a controller whose memory is capped. They take many cores, and keep real time.
