@@ -122,3 +122,80 @@ The rest is of the third run, whose patch only multiplies `maxWindow` and `least
 ## What the queue's spells and the commits wait for
 
 The question for many machines: what starts a spell, and where do a commit's 46 ms go? One machine cannot bear the whole load, so it shows neither.
+
+Each run had machines of its own, 33 of 8 cores, and is one run. Neighbours took different shares, so the columns differ by more than the code. The first three runs were profiled and traced, which the fourth was not.
+
+| | 603c3592 | cab9fe83 | 4d38f63b | 255cd1e5 |
+| --- | --- | --- | --- | --- |
+| What it adds | | A window that follows the applier, strides, our own HTTP/2 server, no wait for new tenants | The applier's preferred thread; racks and clients leave a lagging follower | The library's HTTP/2 server again |
+| Seed | 30101 | 30101 | 30102 | 30103 |
+| Taken by neighbours, of controllers and of hosts | 1%, 9% | 8%, 7% | 4%, 21% | 4%, 15% |
+| The steady 30 s: p50 / p99, ms | 263 / 1,345 | 135 / 1,454 | 139 / 587 | 166 / 844 |
+| Refused in those | 22 | 822 | none | none |
+| Mean ms in the log's queue | 61 | 34 | 0.6 | 0.7 |
+| Mean ms for its commit | 71 | 42 | 24 | 34 |
+| Mean ms in the first barrier, and the second | 100, 66 | 59, 35 | 83, 49 | 103, 60 |
+| Refused in the burst and the 10 s after it | 5,994 | 1,003 | 38 | none |
+| Refused during the job and after it | 28,520 | 20,792 | 15,392 | 16,601 |
+| A read: p50 / p99, ms | 76 / 450 | 31 / 655 | 18 / 295 | 40 / 616 |
+| Reads that failed, of 1.5 million | 72 | none | none | 1,511 |
+| Controllers' cores, and the largest's GB | 21.1, 4.5 | 18.3, 5.1 | 18.5, 5.0 | 20.7, 5.0 |
+| Healthy hosts that lost a lease, all while loading | 6 | none | none | none |
+
+No run wrongly allowed a packet or lost a change. All were inconclusive about time.
+We had guessed that reads made commits slow. The first build with no reads at all still took 61 ms for a commit, though neighbours took 12% of its controllers. [The causes](../decisions/commit-path.md) were long batches and an applier that waited for a core, and the spells were collections.
+
+The rest is of the steady 30 s at 255cd1e5, the code that was kept. A round trip took 3.8 ms to the typical machine, and 12 to the slowest of the five that were probed.
+
+| | wide | narrow |
+| --- | --- | --- |
+| **The limit** for a revocation; a swap | 24; 36 | 16; 20 |
+| **Confirmed** | **228 / 943** | **149 / 653** |
+| Committed, and at the first host | 31 / 215 | 37 / 215 |
+| At half of its hosts | 50 / 238 | 49 / 228 |
+| At 90% | 73 / 269 | 69 / 244 |
+| At the last | 138 / 787 | 81 / 307 |
+| A swap's floor: at the first host | 194 / 836 | 142 / 624 |
+| At half | 220 / 867 | 154 / 642 |
+| At 90% | 249 / 950 | 176 / 656 |
+| At the last | 306 / 1,091 | 193 / 689 |
+| From the last host to the client's answer | 57 / 435 | 47 / 355 |
+| Changes in the sample | 340 | 1,029 |
+
+| share of the cores' time | computing | sending and receiving | on disk | taken by neighbours | waiting | MB/s sent by each |
+| --- | --- | --- | --- | --- | --- | --- |
+| Controllers | 45% | 23% | 1% | 4% | 26% | 60 |
+| Hosts | 17% | 17% | 0% | 15% | 51% | 34 |
+
+| what a change waited for, mean ms | to be read | the log's queue | its commit | the first barrier | the second |
+| --- | --- | --- | --- | --- | --- |
+| All | 2 | 1 | 34 | 103 | 60 |
+| The slowest 1% | 3 | 4 | 54 | 515 | 322 |
+
+| why a wide change's last host was last | changes |
+| --- | --- |
+| A slower machine, and for 139 changes the same one | 191 |
+| Waiting for others: its whole rack was in the last tenth | 138 |
+| It came after its own rack | 11 |
+| More work | 0 |
+
+**What it shows.** The queue is gone, and the typical change takes seven to nine times the limit. These stand in the way now.
+
+1. **The slowest 1% wait for a starved machine of hosts.** Only that host can stop its own packets, so no design moves that work. On these machines a figure near 100 ms cannot be shown: the best 33 of 50 lost 15% to neighbours, and the worst of them several times that.
+2. **Each controller collects for about 0.4 s in every 8.5,** and its applier is then half as fast. One of five is collecting a fifth of the time, which sets the p99 of commits and of reads. It allocates 240 MB a second, and its 1.1 GB of live heap takes 1.5 core-seconds to mark.
+3. **The controllers' machines are three quarters full,** and a third of that is the network's tunnel. A crossing between controllers then takes 4 ms, and not 2.
+4. **The job** is spread over all 12,000 hosts, and each must load its tenant. Controllers then send 130 MB a second each, and the job is refused for credit. Placing a large tenant's VMs where it already is would need about a fifth of that.
+
+## A zone is lost under a region's changes
+
+This is one run of 255cd1e5 on the same machines, with seed 30104, `region`'s steady changes and no reads. The leader's zone was cut off from 5 to 20 s, and another zone, with two controllers, had no power from 42 to 50 s.
+The driver's files were lost as the machines were given back, so these figures are from its printed summary.
+
+| | goal | cut off | no power |
+| --- | --- | --- | --- |
+| The zone's 4,000 hosts are served again, s | 5; 10 | 4.3 | **11.1** |
+| p99 of tenants with no VM there, while it was away, s | | 14.2 | 21.2 |
+| The median change in the 15 s after its return | | 7.7 s | refused |
+
+**The backlog never drained.** While the zone was away, about 6,000 changes a second were answered and 7,000 offered. In all 27% were refused, where 0.4.0 refused 2.7% under the same load, with longer between its faults.
+At 55 s, as the two controllers came back, healthy hosts all over the fleet had no usable lease, and **dropped 16,294 allowed probes.** None was wrongly allowed, and no change was lost.
