@@ -181,7 +181,7 @@ The rest is of the steady 30 s at 255cd1e5, the code that was kept. A round trip
 
 **What it shows.** The queue is gone, and the typical change takes seven to nine times the limit. These stand in the way now.
 
-1. **The slowest 1% wait for a starved machine of hosts.** Only that host can stop its own packets, so no design moves that work. On these machines a figure near 100 ms cannot be shown: the best 33 of 50 lost 15% to neighbours, and the worst of them several times that.
+1. **The slowest 1% wait for a starved machine of hosts.** Only that host can stop its own packets, so no design moves that work. On these machines a figure near 100 ms cannot be shown: the best 33 of 50 lost 15% to neighbours.
 2. **Each controller collects for about 0.4 s in every 8.5,** and its applier is then half as fast. One of five is collecting a fifth of the time, which sets the p99 of commits and of reads. It allocates 240 MB a second, and its 1.1 GB of live heap takes 1.5 core-seconds to mark.
 3. **The controllers' machines are three quarters full,** and a third of that is the network's tunnel. A crossing between controllers then takes 4 ms, and not 2.
 4. **The job** is spread over all 12,000 hosts, and each must load its tenant. Controllers then send 130 MB a second each, and the job is refused for credit. Placing a large tenant's VMs where it already is would need about a fifth of that.

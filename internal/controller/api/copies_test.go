@@ -109,6 +109,7 @@ func TestStatusAnswersInTimeAfterASlowRollCall(t *testing.T) {
 	far := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if slow.over.Load() {
 			<-r.Context().Done()
+			panic(http.ErrAbortHandler) // to return would answer, and a client that is still closing could take that
 		}
 	}))
 	defer far.Close()
