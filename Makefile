@@ -52,7 +52,7 @@ test-simulations:
 test-excess:
 	go test -count 1 -parallel 4 -run '^(TestACarelessClientStopsNoController|TestKnownAFloodThatFills.*)$$' ./internal/controller/api -excess
 
-# Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
+# Boots real guests. It needs root, and the packages that build-guest.sh and docs/operators/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.
 # A process holds one cluster at a time, so five share the tests. QEMU_TESTS has the flags of each.
 # A dead host's guests mostly wait, for an interval of their schedules and then for their recovery.
@@ -83,7 +83,7 @@ install-terraform:
 mutants:
 	go test -count 1 -timeout 30m -v -run '^TestCaught/$(ONLY)' ./internal/lab/mutants -mutants
 
-# Each checks the promises from outside while machines fail, as docs/audit.md describes. They need root, and a quiet machine.
+# Each checks the promises from outside while machines fail, as docs/contributing/audit.md describes. They need root, and a quiet machine.
 audit: build
 	go run ./audit $(AUDIT_FLAGS)
 audit-guests: build bin/guest.qcow2

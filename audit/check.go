@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-// The promises. docs/audit.md says what each check does.
+// The promises. docs/contributing/audit.md says what each check does.
 const (
 	oneFirewall     = "one firewall"
 	theWall         = "the wall"

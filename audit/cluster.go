@@ -35,7 +35,7 @@ type cluster struct {
 	fresh              []*client.Client // the same, on a new connection each time, so that no dead one delays it
 }
 
-// build follows docs/deployment.md.
+// build follows docs/start/deployment.md.
 func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) error {
 	self, err := os.Executable()
 	if err != nil {

@@ -1,7 +1,7 @@
 // Audit checks Palisade's promises from the outside. It knows only the manual,
 // the command line and package client. It builds a cluster of kernel hosts in
 // namespaces of its own, which needs root, loads it, injures it, and checks what
-// clients and VMs saw against its own model. docs/audit.md has the details.
+// clients and VMs saw against its own model. docs/contributing/audit.md has the details.
 package main
 
 import (

@@ -22,7 +22,7 @@ list() {
 # The journal
 
 The journal records how Palisade came to its design: each problem, the options that were tried, their numbers, and what failed.
-A page describes the code as it was when the page was written. [The manual](../README.md#pages) describes it as it is.
+A page describes the code as it was when the page was written. [The manual](../docs/README.md) describes it as it is.
 A page is marked as superseded if its design has since been replaced, and it then links to its successor.
 The testers, reviewers and auditors that these pages mention were language models. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 

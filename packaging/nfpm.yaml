@@ -30,4 +30,4 @@ contents:
   - {src: packaging/alerts.yml, dst: /usr/share/palisade/alerts.yml}
   - {src: packaging/dashboard.json, dst: /usr/share/palisade/dashboard.json}
   - {src: packaging/bird.conf, dst: /usr/share/palisade/bird.conf}
-  - {src: docs/*.md, dst: /usr/share/doc/palisade/}
+  - {src: docs, dst: /usr/share/doc/palisade/docs, type: tree}

@@ -95,7 +95,7 @@ func TestTheManualsSeparateResourcesAreAppliedImportedAndDestroyed(t *testing.T)
 }
 
 func examples() [][]string {
-	return regexp.MustCompile("(?s)```hcl\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../docs/terraform.md"))), -1)
+	return regexp.MustCompile("(?s)```hcl\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../docs/tenants/terraform.md"))), -1)
 }
 
 func TestBadRulesChangeNothing(t *testing.T) {

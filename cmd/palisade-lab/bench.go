@@ -49,7 +49,7 @@ func benchCommand() *cobra.Command {
 		Use:   "bench FILE",
 		Short: "Run a workload against a real cluster, and check every promise",
 		Long: "Run a workload against a real cluster, and check every promise. A summary goes to standard error,\n" +
-			"and the report to standard output as one line of JSON. docs/lab.md says more.",
+			"and the report to standard output as one line of JSON. docs/contributing/lab.md says more.",
 		Example: "  palisade-lab bench workloads/laptop.json\n  palisade-lab bench workloads/kestrel-peak.json --hosts 400 --duration 30s",
 		Args:    cobra.ExactArgs(1),
 		RunE:    f.run,

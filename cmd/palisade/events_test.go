@@ -91,7 +91,7 @@ func TestEventsGoOnFromBeforeABackupAndNotFromAfterIt(t *testing.T) {
 
 func TestTheManualsPythonRunsAndItsVMEndsAcrossAFailover(t *testing.T) {
 	r := newRig(t, 3, 2)
-	page, err := os.ReadFile("../../docs/events.md")
+	page, err := os.ReadFile("../../docs/tenants/events.md")
 	r.ok(err)
 	r.run("-t", "acme", "token", "create", "robot", "--save", r.path("robot.json"))
 	r.Controllers[0].Kill() // It is the first that the example tries.

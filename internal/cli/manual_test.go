@@ -94,11 +94,11 @@ func (e example) parse() error {
 }
 
 func TestEveryCommandInTheManualParses(t *testing.T) {
-	pages, err := fs.Glob(repository, "docs/*.md")
+	pages, err := fs.Glob(repository, "docs/*/*.md")
 	if len(pages) == 0 {
 		t.Fatal("the manual has no pages: ", err)
 	}
-	for _, page := range append(pages, "README.md") {
+	for _, page := range append(pages, "README.md", "docs/README.md", "docs/guarantees.md", "docs/known-issues.md") {
 		for _, e := range slices.Concat(examplesOf(t, page)) {
 			if err := e.parse(); err != nil {
 				t.Errorf("%s: palisade %s: %v", page, e, err)
@@ -108,7 +108,7 @@ func TestEveryCommandInTheManualParses(t *testing.T) {
 }
 
 func TestEveryCommandInTheTenantsGuideTakesJSON(t *testing.T) {
-	shown, _ := examplesOf(t, "docs/tenant-guide.md")
+	shown, _ := examplesOf(t, "docs/start/tenant-guide.md")
 	for _, e := range shown {
 		e.args = append([]string{"-o", "json"}, e.args...)
 		if err := e.parse(); err != nil {
@@ -132,13 +132,13 @@ func TestAWrongExampleDoesNotParse(t *testing.T) {
 func TestThePagesOnPolicyWorkAsWritten(t *testing.T) {
 	forOperators := regexp.MustCompile(`^(pool|network|default-limits|tenant suspend|tenant resume) |quarantine |-t acme|--all|--default`)
 	for page, needs := range map[string][]string{
-		"tenant-guide":       nil,
-		"blocks":             {"group create web"},
-		"quarantine":         {"vm create web-1", "pool add 203.0.113.7/32 --floating", "floating take web-1"},
-		"floating-addresses": {"vm create web-1 web-2 app-1"},
-		"limits":             {"vm create db-1"},
-		"network":            nil,
-		"usage":              nil,
+		"start/tenant-guide":         nil,
+		"tenants/blocks":             {"group create web"},
+		"tenants/quarantine":         {"vm create web-1", "pool add 203.0.113.7/32 --floating", "floating take web-1"},
+		"tenants/floating-addresses": {"vm create web-1 web-2 app-1"},
+		"tenants/limits":             {"vm create db-1"},
+		"operators/network":          nil,
+		"tenants/usage":              nil,
 	} {
 		t.Run(page, func(t *testing.T) {
 			examples, _ := examplesOf(t, "docs/"+page+".md")

@@ -4,7 +4,7 @@ The bench has to do two things that pull apart. It must be able to catch a packe
 late, and it must share 32 cores with 4,000 agents whose p99 is the figure being measured.
 
 All numbers here come from a 32-core VM that other work was loading at the same time (load averages of 20 to 120).
-They explain decisions. The figures that count are in docs/performance.md.
+They explain decisions. The figures that count are in docs/reference/performance.md.
 
 ## Changes that stay valid with thousands in flight
 
@@ -88,7 +88,7 @@ hosts. It has not been shown to be the best. A packed host takes about 9 MB.
 
 ## What a stall may explain
 
-[The manual](../../docs/lab.md#stalls) leaves out these details of release 0.4.0.
+[The manual](../../docs/contributing/lab.md#stalls) leaves out these details of release 0.4.0.
 
 Stalls up to 250 ms apart that fill a fifth of the time count as one, since work then queues between them.
 Each of these counts in `check.slow_under_strain`, and makes the run inconclusive:

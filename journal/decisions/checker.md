@@ -76,7 +76,7 @@ the time. The record is held whole; a run of hours would need it streamed.
 
 ## What counts as a fault in the simulation
 
-[The manual](../../docs/simulation.md) leaves out these details of release 0.4.0.
+[The manual](../../docs/contributing/simulation.md) leaves out these details of release 0.4.0.
 
 In the simulation, a packet for a VM that its host has loaded and has yet to start is lost, which breaks no promise. A drop at a host that is still loading needs a fault of that host or a controller.
 A VM that moves away and back loses only the flows from before it stopped. A witness that lost its files counts as down until it has had a second of service.

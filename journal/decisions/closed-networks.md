@@ -1,6 +1,6 @@
 # Closing networks, not addresses
 
-Packages: `internal/core/policy`, `internal/controller/state`, `internal/host/filter`. The present design is in [docs/network.md](../../docs/network.md).
+Packages: `internal/core/policy`, `internal/controller/state`, `internal/host/filter`. The present design is in [docs/operators/network.md](../../docs/operators/network.md).
 
 ## The problem
 

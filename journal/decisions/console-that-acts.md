@@ -1,6 +1,6 @@
 # A console that acts
 
-The console of 0.3 only read. To write, it had to keep the promises that the Go client keeps, in a page that can be reloaded at any moment. [The manual](../../docs/console.md) says what it does.
+The console of 0.3 only read. To write, it had to keep the promises that the Go client keeps, in a page that can be reloaded at any moment. [The manual](../../docs/tenants/console.md) says what it does.
 
 ## Signing in by a link
 

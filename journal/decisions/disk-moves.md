@@ -45,4 +45,4 @@ The longest queue seen, with four connections under Reno through a token bucket 
 The first two attempts at this measurement showed little difference, and were wrong. The machine's default was BBR, which keeps queues short by itself. And a bucket on the sender's own device is kept short by TCP's small queues. The queue has to lie past the sender, as a switch's does.
 A long path was not measured, since the kernel had no netem.
 
-[Performance](../../docs/performance.md#copying-disks) has the speed. The first version met its goal, so nothing was tuned.
+[Performance](../../docs/reference/performance.md#copying-disks) has the speed. The first version met its goal, so nothing was tuned.

@@ -1,7 +1,7 @@
 # Snapshots of disks
 
 A disk died with its host unless its owner stopped the guest and exported it. Snapshots had to be of one instant of a running guest, send only what has changed,
-and stay whole whichever other is deleted, with hosts that can pause and a log that can be restored from a backup. [The manual](../../docs/snapshots.md) has the design that came of it.
+and stay whole whichever other is deleted, with hosts that can pause and a log that can be restored from a backup. [The manual](../../docs/operators/snapshots.md) has the design that came of it.
 
 ## Holding an instant
 
@@ -77,7 +77,7 @@ A restore held six chunks of 2 MiB for its writes, and six of the snapshot's, bo
 
 ## The rules of deletion
 
-[The manual](../../docs/snapshots.md) leaves out these details of release 0.4.0.
+[The manual](../../docs/operators/snapshots.md) leaves out these details of release 0.4.0.
 
 **Deleting.** An object's name holds the version of the one snapshot that wrote it. The log has a host *sweep* a series: delete the objects up to some version that none of a list of snapshots needs.
 Any later snapshot writes under a later version, and shares only what a listed one has. So an order is safe however late it is carried out, and there is no lock, and no clock.

@@ -1,7 +1,7 @@
 # What one client can take
 
 In 0.2.3, 16 bodies of 4 MiB took 11 GiB, 1,000 unread pages held 3.3 GiB with no end, and idle connections ended the controller.
-The limits counted requests and their bodies, but decoding a body could take 200 times its size, and answers were free. [The reference](../../docs/reference.md#what-clients-share) has today's bounds.
+The limits counted requests and their bodies, but decoding a body could take 200 times its size, and answers were free. [The reference](../../docs/reference/reference.md#what-clients-share) has today's bounds.
 
 ## Choices
 

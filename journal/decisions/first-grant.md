@@ -1,6 +1,6 @@
 # A session holds no barrier before its first grant
 
-[The manual](../../docs/link.md#a-cold-return) has the design. [What came after](zone-return.md) settles most of what this page leaves open.
+[The manual](../../docs/design/link.md#a-cold-return) has the design. [What came after](zone-return.md) settles most of what this page leaves open.
 
 ## The problem
 

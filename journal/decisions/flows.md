@@ -2,7 +2,7 @@
 
 ## The problem
 
-`vm drops` told a tenant that packets were refused, but not whose. An abuse report names a host's NAT address and a port, and nothing recorded which VM had that. The answers had to cost under 3% of the packet rate, fit the agent's 64 MB, and let no VM hide another's entries. [The manual](../../docs/flows.md) says what was built.
+`vm drops` told a tenant that packets were refused, but not whose. An abuse report names a host's NAT address and a port, and nothing recorded which VM had that. The answers had to cost under 3% of the packet rate, fit the agent's 64 MB, and let no VM hide another's entries. [The manual](../../docs/tenants/flows.md) says what was built.
 
 ## Options
 

@@ -87,7 +87,7 @@ That compares history alone, since no build has today's link without the other n
 
 ## Fine points
 
-[The manual](../../docs/history.md) leaves out these details of release 0.4.0.
+[The manual](../../docs/tenants/history.md) leaves out these details of release 0.4.0.
 
 `--at` undoes changes from the present, or from a whole list of a group's rules, of which the history keeps one for about every four lists' worth of changed rules.
 Of a large change it reads only the groups and VMs in question. Beyond that it looks once in the index of each later file, so [its cost is bounded](../measurements/history-parts.md) however much the tenant has changed since.

@@ -1,7 +1,7 @@
 # The kernel filter in eBPF
 
 Figures are from 32-core AMD EPYC VMs with Linux 7.3. "Busy" means a load average of 20 to 190. Rates come from benchmarks whose two set-ups
-take short turns. I expected their ratios to hold under load, but load flatters the filter by about 5 points between hosts. Current figures are in docs/kernel-filter.md.
+take short turns. I expected their ratios to hold under load, but load flatters the filter by about 5 points between hosts. Current figures are in docs/design/kernel-filter.md.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Editions, lanes and tallies
 
-This supersedes the locks of [snapshots.md](snapshots.md#what-still-takes-the-replicas-locks), and the unspaced rounds of [rounds.md](rounds.md). [docs/link.md](../../docs/link.md) has the design as it stands.
+This supersedes the locks of [snapshots.md](snapshots.md#what-still-takes-the-replicas-locks), and the unspaced rounds of [rounds.md](rounds.md). [docs/design/link.md](../../docs/design/link.md) has the design as it stands.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The layout, and a cold review of it
 
 Release 0.2.3 had thirty packages side by side. They now lie in `core`, `node`, `controller`, `host`, `cli` and `lab`
-([the table](../../docs/architecture.md#the-code)). A model that had written none of the code reviewed the result at 3d21d42.
+([the table](../../docs/design/architecture.md#the-code)). A model that had written none of the code reviewed the result at 3d21d42.
 It read leases, the replica, the agent's core and most of rollout and admission closely, and the other product packages by their types, functions and
 parts of their files. It looked at structure and names, not for faults of behaviour.
 

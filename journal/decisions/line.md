@@ -1,6 +1,6 @@
 # The log's window follows the applier's line
 
-This supersedes what [the scheduler](scheduler.md) and [its sequel](scheduler-under-faults.md) say of the window, of a tenant's part and of holds. [docs/admission.md](../../docs/admission.md#the-window) has the design.
+This supersedes what [the scheduler](scheduler.md) and [its sequel](scheduler-under-faults.md) say of the window, of a tenant's part and of holds. [docs/design/admission.md](../../docs/design/admission.md#the-window) has the design.
 
 ## The problem
 

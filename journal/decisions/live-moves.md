@@ -1,6 +1,6 @@
 # Live moves
 
-This builds on [cold moves](disk-moves.md), and replaces the plan for a second host in [the cells](cells.md). [The manual](../../docs/moves.md#a-live-move) has the design.
+This builds on [cold moves](disk-moves.md), and replaces the plan for a second host in [the cells](cells.md). [The manual](../../docs/operators/moves.md#a-live-move) has the design.
 
 ## The problem
 

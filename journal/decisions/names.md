@@ -73,7 +73,7 @@ Questions to the controllers had a limit for each tenant, and so none in all. On
 
 ## The shares in full
 
-[The manual](../../docs/names.md) leaves out these details of release 0.4.0.
+[The manual](../../docs/tenants/names.md) leaves out these details of release 0.4.0.
 
 | | |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Masquerading without guesses
 
-Packages: `internal/core/nat`, `internal/host/filter/kernel/masquerade`. The present design is in [docs/nat.md](../../docs/nat.md).
+Packages: `internal/core/nat`, `internal/host/filter/kernel/masquerade`. The present design is in [docs/operators/nat.md](../../docs/operators/nat.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Renewals have a path of their own
 
-[The manual](../../docs/link.md#renewals) has the design.
+[The manual](../../docs/design/link.md#renewals) has the design.
 
 ## The problem
 

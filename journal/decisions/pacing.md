@@ -1,7 +1,7 @@
 # Getting 2,000 changes a second to 4,000 hosts
 
 Every figure here is `kestrel-peak.json` with a shortened phase (10 to 25 s) on a 32-core VM that ran nothing else, unless it says otherwise.
-Times are p50/p99 in ms for all changes. A row with one figure is one run. [docs/performance.md](../../docs/performance.md) has the final, full-length runs.
+Times are p50/p99 in ms for all changes. A row with one figure is one run. [docs/reference/performance.md](../../docs/reference/performance.md) has the final, full-length runs.
 
 ## The shape of the problem
 

@@ -1,6 +1,6 @@
 # Renewing guests in place
 
-[The manual](../../docs/guests.md#renewal) has the design. Everything here ran under emulation with QEMU 7.2, on four cores of a busy machine.
+[The manual](../../docs/operators/guests.md#renewal) has the design. Everything here ran under emulation with QEMU 7.2, on four cores of a busy machine.
 
 ## The problem
 

@@ -57,4 +57,4 @@ With the rule switched off (`-tags mutants -run Mutant`), all three scripts lose
 
 ## Fine points
 
-[The manual](../../docs/log.md#a-restarted-voter) has the rule of release 0.4.0. In that release, answers that took over 500 ms to gather do count, once each voter has said that its own answer still stands.
+[The manual](../../docs/design/log.md#a-restarted-voter) has the rule of release 0.4.0. In that release, answers that took over 500 ms to gather do count, once each voter has said that its own answer still stands.

@@ -1,6 +1,6 @@
 # The scheduler under faults and floods
 
-This follows [the scheduler](scheduler.md). [docs/admission.md](../../docs/admission.md) has the result.
+This follows [the scheduler](scheduler.md). [docs/design/admission.md](../../docs/design/admission.md) has the result.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One scheduler in place of five throttles
 
-[docs/admission.md](../../docs/admission.md) has the design. This page supersedes the admission of [fair-queue.md](fair-queue.md), [host-lag.md](host-lag.md) and [bug-tenant-swamps-slow-host.md](../bugs/overload/tenant-swamps-slow-host.md).
+[docs/design/admission.md](../../docs/design/admission.md) has the design. This page supersedes the admission of [fair-queue.md](fair-queue.md), [host-lag.md](host-lag.md) and [bug-tenant-swamps-slow-host.md](../bugs/overload/tenant-swamps-slow-host.md).
 [Faults and floods](scheduler-under-faults.md) supersedes what it says of savings, of the usual time, and of a host that is eight times too slow.
 
 ## The problem
@@ -99,7 +99,7 @@ At 61791b1e, again one run each. A second run of `outage-backlog` was cut short,
 
 ## The constants
 
-These are the values and fine points of release 0.4.0 that [the manual](../../docs/admission.md) leaves out.
+These are the values and fine points of release 0.4.0 that [the manual](../../docs/design/admission.md) leaves out.
 
 **The window**
 

@@ -50,7 +50,7 @@ One wait passed the promised 6.5 s, by 11 ms, in a run whose median change took 
 
 ## Fine points
 
-These are the rules of release 0.4.0 that [the architecture](../../docs/architecture.md#witnesses) leaves out.
+These are the rules of release 0.4.0 that [the architecture](../../docs/design/architecture.md#witnesses) leaves out.
 
 - A witness replies to every request. A host that hears no reply asks for no vouch and no renewal until it hears something, since those would only lengthen the wait for it.
 - A witness saves the sessions that it may vouch for, and its filter has the latest changes to them. If those make the copy whole, and its own lease still runs, a restarted agent vouches at once. Otherwise it waits for a replica.

@@ -1,6 +1,6 @@
 # What a zone's return waited for
 
-[The manual](../../docs/link.md#a-cold-return) has the design. This follows [the first grant](first-grant.md), whose trace found that healthy hosts held most barriers, just after a change of panel.
+[The manual](../../docs/design/link.md#a-cold-return) has the design. This follows [the first grant](first-grant.md), whose trace found that healthy hosts held most barriers, just after a change of panel.
 
 Every figure is one run of `half-region-zone-cut` or `-cold` with 240 real hosts, on an AMD EPYC of 32 cores, with [that trace](first-grant.patch) built in. In those, 2,000 of 6,000 hosts return under 2,500 changes a second. **Nothing here has run with 4,000 returning hosts.**
 

@@ -262,7 +262,7 @@ The longest waits were 6.32 s for one barrier, 10.02 s for two, 536 ms with no f
 | c601dc3 | 461080, 108741, 199780, 901311 | 131 | 100,128 | 3,798,619 | 6.31 / 10.02 s | nothing |
 | 981d130 | 620210, 765871, 644621 | 100 | 75,731 | 2,880,558 | 6.32 / 10.05 s | nothing |
 
-Each run met all 29 kinds of fault and exercised all 21 checks. The fleet of [docs/faults.md](../../docs/faults.md) passed again at c601dc3, from that commit's .deb; one trial of its revocation was void, since the next trial's rule was added too soon.
+Each run met all 29 kinds of fault and exercised all 21 checks. The fleet of [docs/contributing/faults.md](../../docs/contributing/faults.md) passed again at c601dc3, from that commit's .deb; one trial of its revocation was void, since the next trial's rule was added too soon.
 The audit cannot see [the guard's own faults](real-systems.md#a-setting-that-the-wall-rests-on), which a model found in separate trials.
 
 ### For release 0.2.2

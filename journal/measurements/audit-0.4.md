@@ -1,6 +1,6 @@
 # The audit of release 0.4
 
-[The manual](../../docs/audit.md) lists the promises, and how each is checked. This page has the runs, what they found, and where the audit itself was wrong.
+[The manual](../../docs/contributing/audit.md) lists the promises, and how each is checked. This page has the runs, what they found, and where the audit itself was wrong.
 [The earlier page](audit.md) describes the rig. A model that wrote none of the product extended it, from the manual and the Go client.
 
 ## Choices

@@ -1,6 +1,6 @@
 # The audit of release 0.5
 
-[The manual](../../docs/audit.md#result) has the four whole runs, which all failed. A model made them and traced their failures. This page has that work, and the attempts to show the bugs of large fleets on one machine.
+[The manual](../../docs/contributing/audit.md#result) has the four whole runs, which all failed. A model made them and traced their failures. This page has that work, and the attempts to show the bugs of large fleets on one machine.
 Unless a row says otherwise, everything ran on at most 10 cores of a VM with 32, whose load reached 84. Over eight minutes of one audit the hypervisor took 0.9% of those cores, and up to 20% in a single second.
 
 ## Waits beside the runaway

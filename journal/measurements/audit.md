@@ -2,7 +2,7 @@
 
 The bench's checker and the product were written from one design, so they could share a mistake. `audit/` was written without
 reading either. It knows the manual, `--help`, the OpenAPI document and package `client`, and has a model of its own.
-Its commands and its list of promises are superseded by [the manual](../../docs/audit.md), and [audit-0.4.md](audit-0.4.md) has the later runs.
+Its commands and its list of promises are superseded by [the manual](../../docs/contributing/audit.md), and [audit-0.4.md](audit-0.4.md) has the later runs.
 [audit-0.2.md](audit-0.2.md) has its earlier form, and its runs up to release 0.2.3.
 
 ```sh
@@ -37,7 +37,7 @@ Each round overlaps a fault of controllers with one of hosts, up to 4.5 s apart.
 "Slow" is a process that is paused for 250 ms and runs for 25. A stuttering agent runs for 10 ms in every 3 s.
 
 With `--listen` the audit builds and injures nothing. It loads a cluster on other machines, and `--check FILE --with FAULTS.json` tells it afterwards what was done to them.
-[docs/faults.md](../../docs/faults.md) has that method.
+[docs/contributing/faults.md](../../docs/contributing/faults.md) has that method.
 
 ## The promises
 
@@ -90,7 +90,7 @@ Traffic is a sample. A rare fault that opens one flow for some milliseconds woul
 ## Runs
 
 "Shared" is a machine of 32 cores with other work on it, at the highest load given. "Quiet" is a machine of 8 cores that ran nothing else.
-"Separate" is the eleven machines of [docs/faults.md](../../docs/faults.md). The numbers in the last column are those of [findings](#findings), and the letters those of [the audit's own mistakes](#where-the-audit-was-wrong).
+"Separate" is the eleven machines of [docs/contributing/faults.md](../../docs/contributing/faults.md). The numbers in the last column are those of [findings](#findings), and the letters those of [the audit's own mistakes](#where-the-audit-was-wrong).
 
 | commit | seed | machines | faults | changes | reads | packets | broken |
 | --- | --- | --- | --- | --- | --- | --- | --- |

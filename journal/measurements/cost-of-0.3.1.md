@@ -22,7 +22,7 @@ So p99 is about 23% higher. The longer stall was not traced. Two earlier compari
 
 ## Packets
 
-The [kernel filter's benchmarks](../../docs/kernel-filter.md#figures), in % of the plain hosts' rate. They do not cover masquerading.
+The [kernel filter's benchmarks](../../docs/design/kernel-filter.md#figures), in % of the plain hosts' rate. They do not cover masquerading.
 
 | | 4abb9fc | bd63976 |
 | --- | --- | --- |

@@ -30,5 +30,5 @@ At minute 12 we took that growth for the rise and fall between two trims, and we
 
 ## Disk
 
-From minute 10 to 30, one controller's history grew by 501 MB for 2.49 million changes, or about 200 bytes each. At that run's 2,200 a second, a week takes 270 GB. That agrees with [the manual](../../docs/history.md#how-much-is-kept), which plans for 220 bytes.
+From minute 10 to 30, one controller's history grew by 501 MB for 2.49 million changes, or about 200 bytes each. At that run's 2,200 a second, a week takes 270 GB. That agrees with [the manual](../../docs/tenants/history.md#how-much-is-kept), which plans for 220 bytes.
 The rest of its folder stayed between 110 and 160 MB.

@@ -1,6 +1,6 @@
 # Faults on separate machines
 
-These are the bench's runs at 4,000 hosts, up to release 0.2.3. [audit.md](audit.md#runs) has the runs behind [docs/faults.md](../../docs/faults.md). The runs of release 0.1.0 are in [scale.md](scale.md#faults).
+These are the bench's runs at 4,000 hosts, up to release 0.2.3. [audit.md](audit.md#runs) has the runs behind [docs/contributing/faults.md](../../docs/contributing/faults.md). The runs of release 0.1.0 are in [scale.md](scale.md#faults).
 
 ## Every run
 

@@ -1,7 +1,7 @@
 # The last record of release 0.5.0
 
 This page checks commit **fb0f6cbe** against the promises of the manual, under load and faults. The check was written by a language model that wrote none of the product.
-Runs 3 and 4 use the project's own [audit](../../docs/audit.md), whose checker is not independent.
+Runs 3 and 4 use the project's own [audit](../../docs/contributing/audit.md), whose checker is not independent.
 
 **No run lost confirmed data, passed a forbidden packet, dropped an owed one, or gave a wrong answer.** Two changes were late beside a flood, and one guest ran on without a network after a restore.
 Of 196 promises, 56 held, 60 held in the part that was tried, 1 was broken in time, and 79 were not checked.
@@ -42,7 +42,7 @@ In run 7 a VM moved after the backup, and was booting when the cluster was resto
 A separate script repeated this twice, and the guest was still running when it was last seen, 40 s and over two minutes later. A guest that had finished booting was shut down within 2 s.
 
 The host cuts such a guest's network and presses its button. By its script, the test guest waits for DHCP before it handles the button, so it never does. Nothing cuts its power, and its disk is kept.
-That breaks no listed promise. But [the manual](../../docs/operations.md#guests-that-the-backup-lacks) said only that such a guest "is shut down". It now says that one which ignores its button runs on.
+That breaks no listed promise. But [the manual](../../docs/operators/operations.md#guests-that-the-backup-lacks) said only that such a guest "is shut down". It now says that one which ignores its button runs on.
 
 ## Where the checker was wrong
 
@@ -52,7 +52,7 @@ These faults of the rig and the model were mended before run 1, except for one c
 | --- | --- |
 | A host that was cut off from all still reached a controller that joined meanwhile (G16). | The cut covers future controllers too. |
 | VMs reached a voter that had been declared gone (R5). | It no longer counts as a controller. |
-| A block's end moved after a late commit, or the block outlasted it by under a second (BL3, BL4). | The model follows [the manual](../../docs/blocks.md#expiry), and checks that each move is by that block's `ttl`. |
+| A block's end moved after a late commit, or the block outlasted it by under a second (BL3, BL4). | The model follows [the manual](../../docs/tenants/blocks.md#expiry), and checks that each move is by that block's `ttl`. |
 | An expiry left out a group whose rule was still being committed (H1). | An expiry ends only the groups that it names. The bounds on every rule's end still apply. |
 | A drain did not start a crashed VM (R12), and a key repeated a refusal that a revoked token had earned (A8). | Both are as documented. |
 | Packets were dropped under an unconfirmed grant, after a later revocation had been confirmed (G1). | G7 owes nothing until the grant itself is confirmed. Run 2 raised this for 17 packets, since the mend missed that releasing an address is a revocation. Its record was judged again, not made again. |

@@ -21,10 +21,10 @@ The mended checker caught all 28 ways of spoiling the record of seed 13.
 
 | the model | the product, and where that is promised |
 | --- | --- |
-| It refused a list of rules with an entry that had ended and named a deleted group. It then skipped the whole change, so it lacked that change's groups and rules. Later changes that named them seemed impossible, and packets seemed forbidden or lost. | [An entry whose `until` has passed counts as not listed](../../docs/blocks.md#expiry). In seed 2, version 24568 made group `x2` beside such an entry, and version 24786 named `x2`. |
+| It refused a list of rules with an entry that had ended and named a deleted group. It then skipped the whole change, so it lacked that change's groups and rules. Later changes that named them seemed impossible, and packets seemed forbidden or lost. | [An entry whose `until` has passed counts as not listed](../../docs/tenants/blocks.md#expiry). In seed 2, version 24568 made group `x2` beside such an entry, and version 24786 named `x2`. |
 | It owed a grant's packets once any later change was confirmed. Detaching an address is such a change, and is confirmed quickly. | A revocation never queues, and [No needless drop](../../docs/guarantees.md#promises) covers only flows that every unconfirmed version allows. In all 64 cases, every later change that was confirmed granted nothing. |
 | `keep_expiry` gave an end to a rule that the group had for good. | It never shortens a rule, as the API's reference says. |
-| It dated a `ttl` no earlier than the request, by its own clock, and was a millisecond off. | Lives count on [the cluster's clock](../../docs/time.md). The model now takes the trail's date, which another check bounds. |
+| It dated a `ttl` no earlier than the request, by its own clock, and was a millisecond off. | Lives count on [the cluster's clock](../../docs/operators/time.md). The model now takes the trail's date, which another check bounds. |
 | An expiry ended the rules of every group. | It ends those of the groups that the leader saw, and the next one ends the rest. The bounds on each rule's end still apply. |
 | It dated an `apply` by comparing details that included descriptions, never found a match, and took the latest date. | This was a slip in the checker. |
 
@@ -37,5 +37,5 @@ These complaints are all of time, and the machine was starved. None is of a pack
 | 607 late changes, and 569 packets over 250 ms after a revocation's commit | Those that were looked at were beside a flood, a fault of the leader or an agent's restart. They fit `starved-controllers` and `api-flood`. |
 | 39 readings of a fenced host, and 28 of an `unknown` VM | Each followed an agent's restart. In three logs, the new agent's first line came 3.4 to 4 s after its start, and the promise covers 2 s. |
 | 143 requests with no answer, in one stretch of 3.5 s of seed 12 | All controllers shared one disk. No leader changed, and nothing was logged. The cause is not known, so this belongs to `untraced-delays`. |
-| 17 reads of one block, whose end had moved by 1.06 s | Its commit lay in that stretch, and [such an end is moved](../../docs/blocks.md#expiry). The model does not know that yet. |
+| 17 reads of one block, whose end had moved by 1.06 s | Its commit lay in that stretch, and [such an end is moved](../../docs/tenants/blocks.md#expiry). The model does not know that yet. |
 | 2 VMs that the rig found 0.35 and 0.48 s after they were reported as started | The rig's own process stalled for 0.14 s and more at both times. |

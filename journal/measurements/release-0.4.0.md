@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.4.0
 
-These are the runs that [performance.md](../../docs/performance.md) and [scale.md](../../docs/scale.md#faults-at-4000-hosts) summarise. None was repeated or left out, apart from tiny trials of the scripts.
+These are the runs that [performance.md](../../docs/reference/performance.md) and [scale.md](../../docs/reference/scale.md#faults-at-4000-hosts) summarise. None was repeated or left out, apart from tiny trials of the scripts.
 Each of the first three sections had a fresh 32-core AMD EPYC VM to itself, on which 0.3.1 (c68e61d) and this release took turns. A few fixes were made after these commits, and were not measured.
 
 Each heading in a block gives the arguments of `palisade-lab bench`. A line has the seed, refused/due changes, and p50/p99/max of accepted changes in ms.
@@ -134,10 +134,10 @@ The manual gave these before. The first table is `kestrel-peak --duration 15s --
 | Highest rate with p99 under 250 ms and nothing refused (separate machines, 3 controllers) | 30,000/s | **6,000/s**; at 9,000, 1.2% are refused | cbae1dc |
 | `ovn-match` on kernel hosts, p99 [beside OVN](../decisions/kernel-filter.md#beside-ovn) | 50 times lower | **27 times**: 45 ms against 1,213 | 29a7edd |
 | A packed host's memory with a tenant of 100,000 VMs, on 20,000 hosts | 8 MB | 6.3 MB | b9e4d15 |
-| [One real agent](../../docs/lab.md#one-real-agent) with the two largest tenants: peak memory | 40 MB | **44 MB** | b9c63ae |
+| [One real agent](../../docs/contributing/lab.md#one-real-agent) with the two largest tenants: peak memory | 40 MB | **44 MB** | b9c63ae |
 | The same: leased after a restart | 0.3 s | 0.26 and 0.30 s | b9c63ae |
 
-The goals are a p99 of 150 ms at the peak's rate, and no refusal in a burst. These are single runs on shared hardware, the first two on [separate machines](../../docs/scale.md#the-machines).
+The goals are a p99 of 150 ms at the peak's rate, and no refusal in a burst. These are single runs on shared hardware, the first two on [separate machines](../../docs/reference/scale.md#the-machines).
 
 | workload | p99 of accepted changes, ms | refused | commit |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.5.0
 
-These are the runs that [performance.md](../../docs/performance.md) and [scale.md](../../docs/scale.md#faults-at-4000-hosts) summarise. [Earlier trials](cost-of-0.5.0.md) followed the cost of the fixes as they were made.
+These are the runs that [performance.md](../../docs/reference/performance.md) and [scale.md](../../docs/reference/scale.md#faults-at-4000-hosts) summarise. [Earlier trials](cost-of-0.5.0.md) followed the cost of the fixes as they were made.
 Each section but the last had a fresh 32-core AMD EPYC VM to itself, on which 0.4.0 (33c3772b) and this release took turns. The lines have the form of [those of 0.4.0](release-0.4.0.md).
 
 ## The peak and `ovn-match`, at fb0f6cbe

@@ -1,6 +1,6 @@
 # Five times Kestrel, and faults on real machines
 
-[docs/scale.md](../../docs/scale.md) has the machines and the final figures. This is how they came about. The first attempt's runs are of seed 1 unless
+[docs/reference/scale.md](../../docs/reference/scale.md) has the machines and the final figures. This is how they came about. The first attempt's runs are of seed 1 unless
 they say otherwise, and a share of a core comes from a CPU profile of 20 or 30 s.
 
 ## The runs at 20,000 hosts

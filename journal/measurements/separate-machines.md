@@ -22,7 +22,7 @@ Each was a VM of 8 EPYC cores and 32 GB on shared hardware. Neighbours took 0 to
 The network is a tunnel in user space, which carries about 200 MB and 70,000 packets a second for each machine. Its round trip is 2 ms when idle, and 3 to 7 under load.
 
 **No run was conclusive about time**: the checker found stalled machines in each. The same code's p50 differed twofold between sets of machines. So compare figures only within a row or a table.
-No run that was checked wrongly allowed a packet or lost a change. [scale.md](../../docs/scale.md) has the last figures.
+No run that was checked wrongly allowed a packet or lost a change. [scale.md](../../docs/reference/scale.md) has the last figures.
 
 ## The lost probes
 
@@ -135,7 +135,7 @@ The second run's machines were far busier: p50 was 480 ms before any fault, and 
 
 ## After the work on garbage
 
-This answers question 9: **both workloads came nearer, and neither meets its goal.** [scale.md](../../docs/scale.md) has the runs at 3d9add83. The older code ran `region` once, between the two new runs and on the same machines.
+This answers question 9: **both workloads came nearer, and neither meets its goal.** [scale.md](../../docs/reference/scale.md) has the runs at 3d9add83. The older code ran `region` once, between the two new runs and on the same machines.
 
 | `region` | 3d9add83, seed 9301 | 68305568, seed 9301 | 3d9add83, seed 9302 |
 | --- | --- | --- | --- |

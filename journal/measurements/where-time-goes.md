@@ -1,7 +1,7 @@
 # Where a region's time goes
 
 Each run is the whole `region`: 12,000 real packed hosts, 600,000 VMs, and each second 5,000 changes, 1,000 replaced VMs and 25,000 reads.
-The figures are of its first phase, 30 s at the steady rate, from `palisade-lab bench --time-spent` on [several machines](../../docs/lab.md#on-several-machines).
+The figures are of its first phase, 30 s at the steady rate, from `palisade-lab bench --time-spent` on [several machines](../../docs/contributing/lab.md#on-several-machines).
 `zone_rtt_ms` is taken out of the workload, since the machines' own network is slower than that.
 
 Hosts note when they take in one change in 128. A *wide* change reaches 100 hosts or more, and a *narrow* one fewer. Times count from when a change was due, and are the typical one and the slowest 1% (p50 / p99), in ms.

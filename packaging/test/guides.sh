@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs the .deb and follows docs/deployment.md and docs/operations.md as a new operator would, by running
+# Installs the .deb and follows docs/start/deployment.md and docs/operators/operations.md as a new operator would, by running
 # the very commands in them. Run it by `make test-dist`.
 source "$(dirname "$0")/machines.sh"
 
@@ -42,7 +42,7 @@ firewall() {
 					from = $4 ~ /API clients/ ? "192.0.2.0/24," : ($4 ~ /controllers/ ? "192.0.2.1-192.0.2.4," : "") ($4 ~ /hosts/ ? "192.0.2.11-192.0.2.15," : "")
 					if ($2 ~ /TCP/) print "ip saddr {" from "} tcp dport " port " accept"
 					if ($2 ~ /UDP/) print "ip saddr {" from "} udp dport " port " accept"
-				}' "$repo/docs/deployment.md")
+				}' "$repo/docs/start/deployment.md")
 				meta l4proto { tcp, udp } counter name refused drop
 			}
 		}

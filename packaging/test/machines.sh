@@ -48,13 +48,13 @@ make_machine() {
 }
 
 # commands prints the shell blocks of a page. Each line starts with its heading and the number of its block there, each before a tab.
-commands() { awk '/^## /{h=substr($0,4); n=0} /^```$/{on=0} on{print h "\t" n "\t" $0} /^```sh$/{on=1; n++}' "$repo/docs/$1.md"; }
+commands() { awk '/^## /{h=substr($0,4); n=0} /^```$/{on=0} on{print h "\t" n "\t" $0} /^```sh$/{on=1; n++}' "$repo"/docs/*/"$1.md"; }
 
 # follow runs the commands under a heading: those of one block, or of all.
 follow() {
 	local script
 	script=$(commands "$1" | sed -n "s/^$2\t${3:-[0-9]*}\t//p")
-	[ -n "$script" ] || fail "docs/$1.md has no commands under \"$2\""
+	[ -n "$script" ] || fail "$1.md has no commands under \"$2\""
 	printf '\n=== %s\n' "${*:2}"
 	echo "$2" >>"$work/followed"
 	bash -euo pipefail -c "$script"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Builds a cluster with the package of the release that OLD names, and upgrades it by the commands in docs/upgrade.md while
+# Builds a cluster with the package of the release that OLD names, and upgrades it by the commands in docs/operators/upgrade.md while
 # allowed and denied traffic flows. Two hosts are not on the guide's list: host-6 is upgraded late, and host-7 too
 # early, before it loses its power. Run it by `make test-upgrade`.
 source "$(dirname "$0")/machines.sh"

@@ -131,7 +131,7 @@ func upgradeCheckCommand() *cobra.Command {
 
 func (f *findings) checkStore(place string) {
 	for _, vmID := range qemu.Displaced(place) {
-		f.problem("%s runs on a file that qemu/ no longer shows; unmount what hides it, or save its disk as docs/upgrade.md says", vmID)
+		f.problem("%s runs on a file that qemu/ no longer shows; unmount what hides it, or save its disk as docs/operators/upgrade.md says", vmID)
 	}
 	if qemu.LacksDirectIO(place) {
 		f.problem("it would get no new VM, since the file system of qemu/ lacks O_DIRECT; drain the host, and give it another")

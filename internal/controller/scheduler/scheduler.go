@@ -1,4 +1,4 @@
-// Package scheduler decides when each of the clients' writes goes to the log, and which are refused. docs/admission.md has the design.
+// Package scheduler decides when each of the clients' writes goes to the log, and which are refused. docs/design/admission.md has the design.
 //
 // Writes wait in one queue, which is fair between tenants and then between their tokens, and in which revocations go first.
 // A write starts once it has three resources: a place in the log's window, credit at its hosts and, if it is huge, the cluster's one slot.

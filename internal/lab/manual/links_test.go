@@ -19,7 +19,7 @@ var (
 
 func TestEveryLinkLeadsToAFileAndAHeading(t *testing.T) {
 	repository := os.DirFS("../../..")
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "journal/bugs/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "bridge/*.md", "journal/*.md", "journal/*/*.md", "journal/bugs/*/*.md"} {
 		pages, err := fs.Glob(repository, pattern)
 		if len(pages) == 0 {
 			t.Fatalf("no page matches %s: %v", pattern, err)

@@ -92,7 +92,7 @@ func haltOne(t *testing.T, binary string, voters int, why string) *faulty {
 	return f
 }
 
-// The ways back are those of "A controller has halted" in docs/log.md.
+// The ways back are those of "A controller has halted" in docs/design/log.md.
 func TestCaughtByTheController(t *testing.T) {
 	optIn(t)
 	each(t, func(m Mutant) bool { return m.Halts != "" }, func(t *testing.T, m Mutant, overlay string) {

@@ -156,7 +156,7 @@ func (m Mix) weights() []float64 {
 	return []float64{m.RuleAdd, m.RuleRemove, m.RuleReplace, m.MemberAdd, m.MemberRemove, m.MemberMove}
 }
 
-// FaultKind says what a fault does. docs/lab.md describes each.
+// FaultKind says what a fault does. docs/contributing/lab.md describes each.
 type FaultKind string
 
 // The kinds of fault.

@@ -1,6 +1,6 @@
 # A shed tenant's load never ended
 
-A shed tenant's grants [wait for its load](../../../docs/link.md#a-host-that-is-behind), and that wait could be endless on a link that was mostly idle.
+A shed tenant's grants [wait for its load](../../../docs/design/link.md#a-host-that-is-behind), and that wait could be endless on a link that was mostly idle.
 
 A host with the kernel filter had a link of 200 kbit/s, and shed a tenant that replaced 16,000 rules. Left alone, it loaded the tenant again in under 30 s, through a restart of its agent and one of the controller.
 When the tenant went on to replace 2,400 rules every 10 s, a grant still waited after 100 s, and the tenant's traffic there was denied throughout.

@@ -1,4 +1,4 @@
-// Package meter gives each tenant one budget of a controller's time, while that is short. docs/admission.md has the design.
+// Package meter gives each tenant one budget of a controller's time, while that is short. docs/design/admission.md has the design.
 //
 // Use and budgets are in cores: seconds of work for each second. The package has no clock of its own.
 package meter

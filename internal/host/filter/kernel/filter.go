@@ -1,7 +1,7 @@
 // Package kernel has Linux enforce a host's policy, with an eBPF program that it assembles.
 //
 // The policy, the lease and the records of flows are in pinned maps, and the ports are in a pinned network
-// namespace, so all of it outlives the agent. docs/kernel-filter.md follows a packet through it.
+// namespace, so all of it outlives the agent. docs/design/kernel-filter.md follows a packet through it.
 package kernel
 
 import (

@@ -33,7 +33,7 @@ func TestTheManualsRecipePatchesAFleetUnderTraffic(t *testing.T) {
 	odd.hasItsData()
 	odd.do("update --disk 1G")
 
-	manual, err := os.ReadFile("../../../../docs/moves.md")
+	manual, err := os.ReadFile("../../../../docs/operators/moves.md")
 	must(t, err)
 	recipe := regexp.MustCompile("(?s)## Patch a fleet.*?```sh\n(.*?)```").FindSubmatch(manual)[1]
 	shell := exec.CommandContext(t.Context(), "sh", "-c", `palisade() { "$0" "$@"; }; patch_host() { echo "patch $1"; read -r _; }; `+string(recipe), programPath)

@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 )
 
-// The gate's programs follow package nat, and the host tracks nothing for them. docs/nat.md has the design.
+// The gate's programs follow package nat, and the host tracks nothing for them. docs/operators/nat.md has the design.
 //
 // A mapping belongs to a place in its VM's room, so a VM has no more of them than it has places. Three things hold of the ports:
 //

@@ -1,5 +1,5 @@
 // Package masquerade keeps the maps and the programs by which a host's VMs share its NAT address, and keeps the host's devices ready for that.
-// The programs follow package nat, and docs/nat.md has the design.
+// The programs follow package nat, and docs/operators/nat.md has the design.
 package masquerade
 
 import (
