@@ -116,6 +116,26 @@ func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
 	expect("fenced", 11, true, false)
 }
 
+func TestAStrayRequestEarnsNoVouchOnceItsHostWantsNone(t *testing.T) {
+	w, now := NewWitness(10, start), start
+	w.Renewed(0)
+	w.Inform(10, entry(1, 5))
+	stray := askFor(5, now, 0)
+	now = now.Add(replyTime)
+	w.Asked(now, 1, askFor(0, now, replyTime), false)
+	for _, wait := range []time.Duration{timing.Retry, 2 * appealGap} {
+		if now = now.Add(wait); w.Asked(now, 1, stray, true) {
+			t.Errorf("it vouches for a copy that comes %v later", wait)
+		}
+	}
+	if !w.Asked(now, 1, askFor(5, now, 0), true) {
+		t.Error("it does not vouch for a later request")
+	}
+	if stray.Request.Salt++; !w.Asked(now, 1, stray, true) {
+		t.Error("it does not vouch for another holder, whose clock may be behind")
+	}
+}
+
 func TestARosterDoesNotUndoALaterFence(t *testing.T) {
 	w := NewWitness(10, start)
 	w.Renewed(0)

@@ -42,6 +42,8 @@ type appeal struct {
 	last         time.Time
 	// repeated says that the last request was not the first, and wanted a vouch.
 	repeated bool
+	// declined is the newest request that wanted none. It may be of an earlier run.
+	declined wire.RequestID
 }
 
 // appealGap is more than a host leaves between two requests.
@@ -149,6 +151,10 @@ func (w *Witness) Asked(now time.Time, host id.Host, ask *wire.Ask, unserved boo
 	if !w.renewed || !w.Informed() || session == 0 || w.fences.has(host, session) || !unserved && waited < timing.WitnessSilence {
 		return false
 	}
+	// The network may repeat a request long after the host has found that it is deaf.
+	if declined := w.appeals[host].declined; ask.Request.Salt == declined.Salt && ask.Request.At < declined.At {
+		return false
+	}
 	if last, ok := w.vouched[host]; ok && last.session != session {
 		w.ended = append(w.ended, last)
 	}
@@ -161,11 +167,14 @@ func (w *Witness) appealed(now time.Time, host id.Host, ask *wire.Ask) time.Dura
 	run, began := w.appeals[host], ask.Request.At-int64(ask.Waited)
 	switch w.askedAt = now; {
 	case now.Sub(run.last) > appealGap || began > run.began:
-		run = appeal{began: began, first: ask.Request.At}
+		run = appeal{began: began, first: ask.Request.At, declined: run.declined}
 	case began < run.began:
 		return 0
 	}
 	run.last, run.repeated = now, ask.Waited > 0 && ask.Session != 0
+	if ask.Session == 0 && (ask.Request.Salt != run.declined.Salt || ask.Request.At > run.declined.At) {
+		run.declined = ask.Request
+	}
 	w.appeals[host] = run
 	return time.Duration(ask.Request.At - run.first)
 }
