@@ -162,9 +162,15 @@ func (m *machine) starting(target record.VM) bool {
 		!slices.ContainsFunc(m.guests, func(g *guest) bool { return record.VM(g.ID) == target && m.wanted(g) })
 }
 
-// loading reports whether that is for want of the VM's tenant.
+// loading reports whether that is for want of the VM's tenant. A host has had time to load one
+// of which it has reported any VM running, or taken one in a live move, which leaves that VM unreported.
 func (m *machine) loading(target record.VM) bool {
-	return m.starting(target) && !m.holds(m.w.truth.FindVM(id.VM(target)).Tenant)
+	if !m.starting(target) {
+		return false
+	}
+	tenant := m.w.truth.FindVM(id.VM(target)).Tenant
+	runsHere := func(v *model.VM) bool { return v.Host == m.host.id && (v.Reported == vm.Running || v.Second.Former) }
+	return !m.holds(tenant) && !slices.ContainsFunc(m.w.vmsOf(tenant), runsHere)
 }
 
 // wanted reports whether the log has this very boot of a VM on the host.
