@@ -16,6 +16,8 @@ import (
 
 var scriptSeeds = flag.Uint64("script-seeds", 4, "how many seeds each script is played on")
 
+var firstScriptSeed = flag.Uint64("script-first", 0, "the first of those seeds")
+
 var traced = flag.Bool("story", false, "trace the scripts")
 
 // script plays a story on three voters and eight hosts that are at rest. All of a run's checks apply.
@@ -28,7 +30,7 @@ func script(t *testing.T, story func(w *world)) {
 func scriptOn(t *testing.T, shape, story func(w *world)) {
 	t.Helper()
 	t.Parallel()
-	for seed := range *scriptSeeds {
+	for seed := *firstScriptSeed; seed < *firstScriptSeed+*scriptSeeds; seed++ {
 		var trace io.Writer
 		if *traced {
 			trace = t.Output()
