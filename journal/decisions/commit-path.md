@@ -98,3 +98,9 @@ Four replays ran side by side on that machine, on 8 cores each, three or six tim
 The first version gave the machine each entry by itself. That changed the order of the simulation's messages, and three scripts failed on one seed each: `TestAnElectionEarnsADeafHostNoVouch`, `TestAPartitionedHostTakesNoNewVM` and `TestAControllerThatMisreadsHaltsAlone`.
 Small entries are now joined, as they were before, and those seeds pass. **That mends none of them.** The second also fails on 2 of 20 seeds at 003a2f96, and on 3 now: a VM takes over 3 s to leave a host that is cut off and slow.
 The other two pass 20 seeds, and their failures were not explained. In one a witness vouched for a deaf host, and in the other a host was not served 1.5 s after the controllers returned.
+
+They were followed up later:
+
+- The vouch showed on 2 of 150 seeds (67 and 75). The network had repeated a request that was 2.8 or 1.6 s older than the host's newest, from before it knew that it was deaf, and a witness with no controller vouched for it. Safety did not rest on that, since a witness reports every vouch. It now refuses a request that is older than one which wanted no vouch.
+- The VM's move passes 150 seeds since f4ca18e2, which mended the late word that a host is cut off.
+- The script of the misread passes 200 further runs, and its one failure was never replayed. `zone-cut_of_15` broke the same promise on seed 0 at 2eb6f795: a healthy host got its grant, the update with that grant's version never came, and it did not ask again for a whole renewal. b52390d6 mends that, though the seed already passed before it, by another order of messages.
