@@ -13,7 +13,7 @@ import (
 const (
 	// most is how many bytes may wait.
 	most = 4 << 10
-	// lastChance is how long Close gives them.
+	// lastChance is how long they get when the writing ends.
 	lastChance = 100 * time.Millisecond
 )
 
@@ -47,7 +47,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) flushLater() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// TLS lets the deadline pass just before it closes, and what waits must still go then.
+	// After a deadline, Close still sends what waits.
 	c.flush()
 	if c.err != nil && !errors.Is(c.err, os.ErrDeadlineExceeded) {
 		_ = c.Conn.Close() // so that the reader hears of it
@@ -62,6 +62,17 @@ func (c *Conn) flush() {
 			c.err = err
 		}
 	}
+}
+
+// SetWriteDeadline first sends what waits, if the time has passed. TLS ends its writing so, and may close much later.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	if now := time.Now(); !t.IsZero() && !t.After(now) {
+		_ = c.Conn.SetWriteDeadline(now.Add(lastChance))
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.flush()
+	}
+	return c.Conn.SetWriteDeadline(t)
 }
 
 // Close sends what waits, unless the peer has stopped reading.

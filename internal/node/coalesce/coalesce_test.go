@@ -72,3 +72,21 @@ func TestAPeerThatReadsNothingCannotHoldUpClose(t *testing.T) {
 		t.Errorf("a write after Close returned %v", err)
 	}
 }
+
+// TLS ends its writing so, and net/http then gives the client half a second to read a refusal before it resets the connection.
+func TestADeadlineThatEndsTheWritingLetsEarlierWritesGo(t *testing.T) {
+	for range 100 {
+		withPipe(t, func(t *testing.T, conn, peer net.Conn) {
+			var got []byte
+			go func() { got, _ = io.ReadAll(io.LimitReader(peer, 7)) }()
+			_, _ = conn.Write([]byte("refusal"))
+			_ = conn.SetWriteDeadline(time.Now())
+			if synctest.Wait(); string(got) != "refusal" {
+				t.Fatalf("%q arrived before Close", got)
+			}
+			if _, err := conn.Write(make([]byte, 1<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Fatalf("a later write returned %v", err)
+			}
+		})
+	}
+}
