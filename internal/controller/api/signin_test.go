@@ -84,6 +84,21 @@ func TestExpiredForeignAndReplayedIDTokensSignNobodyIn(t *testing.T) {
 	}
 }
 
+// Whoever finds a used ID token in a job's log must not spend the tenant's share of the log with it.
+func TestAReplayedIDTokenCostsTheLogNothing(t *testing.T) {
+	c, _, p, _ := withProvider(t)
+	ctx, stranger, used := t.Context(), c.Operator.WithToken(""), p.IDToken("palisade", signintest.Job)
+	must(stranger.Login(ctx, "ci", used))
+	const replays = 100
+	before := must(c.Operator.Status(ctx)).Version
+	for range replays {
+		refusal(t, errOf(stranger.Login(ctx, "ci", used)), client.CodeUnauthorized, "has been used")
+	}
+	if entries := must(c.Operator.Status(ctx)).Version - before; entries >= replays {
+		t.Errorf("%d replays have made %d entries", replays, entries)
+	}
+}
+
 func TestAPersonsCodeServesOnlyTheAttemptThatAskedForIt(t *testing.T) {
 	c, _, p, _ := withProvider(t)
 	ctx, stranger := t.Context(), c.Operator.WithToken("")

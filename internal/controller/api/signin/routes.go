@@ -138,6 +138,11 @@ func (s routes) trade(ctx context.Context, name string, proof *client.SignInProo
 		return nil, err
 	}
 	signIn.Hash = hash
+	// From here on the rule's tenant pays, which a spent ID token must not bring about.
+	var spent *model.Error
+	if s.Backend.Peek(func(st *store.View) { _, spent = signIn.Redeemed(st, rule, s.Now()) }); spent != nil {
+		return nil, spent
+	}
 	if err := frame.CallerOf(ctx).ActAs(rule); err != nil {
 		return nil, err
 	}

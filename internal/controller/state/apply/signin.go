@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
 
 // SignIn trades an ID token for a token. Its actor is a sign-in rule, against which the submitter has verified the ID token.
@@ -27,19 +28,30 @@ const (
 	forgottenAtOnce = 16
 )
 
+// Redeemed returns the token that an earlier attempt has made, or a refusal if the ID token is spent, or neither.
+func (c *SignIn) Redeemed(s *store.View, rule *model.Token, now model.Time) (*model.Token, *model.Error) {
+	spent := s.SpentIdentity(c.Identity)
+	if t := s.TokenWithHash(c.Hash); spent != nil && t != nil && t.ID == spent.For && t.Maker == rule.ID {
+		return t, nil
+	}
+	switch forgotten := s.IdentitiesForgotten(); {
+	case s.CheckClock() != nil:
+		return nil, s.CheckClock()
+	case spent != nil:
+		return nil, model.Refuse(model.CodeUnauthenticated, "", "the ID token has been used, and each signs in only once; get another from the provider")
+	case forgotten != 0 && now.Add(-c.Age) < forgotten:
+		return nil, model.Refuse(model.CodeUnauthenticated, "", "the ID token is older than a restore of the cluster, which has forgotten whether it was used; get another from the provider")
+	}
+	return nil, nil
+}
+
 func (w *write) signIn(c *SignIn) *model.Error {
-	rule, spent := w.actor, w.SpentIdentity(c.Identity)
-	if t := w.TokenWithHash(c.Hash); spent != nil && t != nil && t.ID == spent.For && t.Maker == rule.ID { // This is a retry.
+	rule := w.actor
+	if t, err := c.Redeemed(w.View, rule, w.at); err != nil {
+		return err
+	} else if t != nil {
 		w.result.Token = t.ID
 		return nil
-	}
-	switch forgotten := w.Settings().IdentitiesForgotten; {
-	case w.CheckClock() != nil:
-		return w.CheckClock()
-	case spent != nil:
-		return model.Refuse(model.CodeUnauthenticated, "", "the ID token has been used, and each signs in only once; get another from the provider")
-	case forgotten != 0 && w.at.Add(-c.Age) < forgotten:
-		return model.Refuse(model.CodeUnauthenticated, "", "the ID token is older than a restore of the cluster, which has forgotten whether it was used; get another from the provider")
 	}
 	if err := w.checkRoomForToken(rule.Tenant, c.Hash); err != nil {
 		return err

@@ -36,6 +36,9 @@ func (s *View) SignInRules(cursor string, limit int) model.Page[*model.Token] {
 // SpentIdentity returns nil for an ID token that is not known to have been traded.
 func (s *View) SpentIdentity(sum [32]byte) *model.SpentIdentity { return s.signIns.spent.Get(sum) }
 
+// IdentitiesForgotten is the time before which an ID token may have been spent unknown to this state, or zero.
+func (s *View) IdentitiesForgotten() model.Time { return s.settings.IdentitiesForgotten }
+
 // AllSpentIdentities lists them by their ends.
 func (s *View) AllSpentIdentities() (all []*model.SpentIdentity) {
 	for key := range s.signIns.spentByEnd.From(spentKey{}) {
