@@ -38,17 +38,13 @@ func (s routes) verify(ctx context.Context, known *oidc.Provider, rule *model.To
 		return nil, refuse("that is no ID token that %s has issued for the client %s (%.200s)", rule.SignIn.Issuer, rule.SignIn.ClientID, strings.TrimPrefix(err.Error(), "oidc: "))
 	case nonce != "" && token.Nonce != nonce:
 		return nil, refuse("the code comes from another attempt to sign in; sign in again")
-	case token.Subject == "" || token.IssuedAt.IsZero():
-		return nil, refuse("the ID token lacks sub or iat, which OpenID Connect requires")
-	case token.Expiry.Sub(now) > model.LongestIdentityLife:
-		return nil, refuse("the ID token lasts for over a day; have the provider issue shorter ones")
 	}
 	var payload json.RawMessage
 	var said claims
 	_ = token.Claims(&payload) // Verify has decoded it.
 	decoder := json.NewDecoder(bytes.NewReader(payload))
 	decoder.UseNumber()
-	if err := cmp.Or(decoder.Decode(&said), said.satisfy(rule)); err != nil {
+	if err := cmp.Or(decoder.Decode(&said), said.checkValidity(token, rule.SignIn.ClientID, now), said.satisfy(rule)); err != nil {
 		return nil, err
 	}
 	return &apply.SignIn{
