@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"filippo.io/age"
@@ -13,6 +14,11 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
+)
+
+var (
+	privateKey = regexp.MustCompile(`AGE-SECRET-KEY-|age-secret-key-1\w{58}`)
+	sshKey     = regexp.MustCompile(`(?m)^(\S*(ssh|ecdsa)-\S+ AAAA|-----BEGIN OPENSSH )`)
 )
 
 // recipientFlag is the keys for which a command encrypts the backup that it writes.
@@ -24,20 +30,22 @@ func (f *recipientFlag) register(cmd *cobra.Command) {
 
 // parse comes before the work. No error repeats a key, since that may be a private one.
 func (f recipientFlag) parse() (all []age.Recipient, err error) {
-	const private = "AGE-SECRET-KEY-"
 	for _, given := range f {
 		keys, source := strings.TrimSpace(given), "--recipient"
 		if keys == "" {
 			return nil, errors.New("--recipient is empty: give a public key, or leave the flag out for a backup that is not encrypted")
 		}
-		if _, missing := os.Stat(given); missing == nil || !strings.HasPrefix(keys, "age1") && !strings.HasPrefix(keys, "ssh-") && !strings.Contains(keys, private) {
+		if _, missing := os.Stat(given); missing == nil || !strings.HasPrefix(keys, "age1") && !sshKey.MatchString(keys) && !privateKey.MatchString(keys) {
 			if keys, err = readKeyFile(given); err != nil {
 				return nil, fmt.Errorf("--recipient is neither a public key, which begins with age1, nor a file of those: %w", err)
 			}
 			source = given
 		}
-		if strings.Contains(keys, private) {
+		if privateKey.MatchString(keys) {
 			return nil, fmt.Errorf("%s holds a private key, which belongs away from the backups: give the public one, which `age-keygen -y` prints", source)
+		}
+		if sshKey.MatchString(keys) {
+			return nil, fmt.Errorf("%s holds a key of SSH, and backups take only those of age: make one with `age-keygen`", source)
 		}
 		some, err := age.ParseRecipients(strings.NewReader(keys))
 		if err != nil {
@@ -75,7 +83,7 @@ func (f identityFlag) parse(cmd *cobra.Command) (all []age.Identity, err error) 
 	for _, path := range f {
 		var keys string
 		switch {
-		case strings.Contains(path, "AGE-SECRET-KEY-"):
+		case privateKey.MatchString(path):
 			return nil, errors.New("--identity takes a file, or - for standard input, and not the key itself, which other users of this machine can see on a command line")
 		case path == "-":
 			path = "standard input"
@@ -88,6 +96,9 @@ func (f identityFlag) parse(cmd *cobra.Command) (all []age.Identity, err error) 
 		}
 		if backup.IsEncrypted([]byte(keys)) {
 			return nil, fmt.Errorf("%s is encrypted itself: pass its key on with `age --decrypt FILE | palisade ... --identity -`", path)
+		}
+		if sshKey.MatchString(keys) {
+			return nil, fmt.Errorf("%s holds a key of SSH, and backups take only those of age: if you have encrypted the file for it yourself, open that with `age --decrypt` first", path)
 		}
 		some, err := age.ParseIdentities(strings.NewReader(keys))
 		if err != nil {
@@ -107,11 +118,12 @@ func readKeyFile(path string) (string, error) {
 	return readKeys(file)
 }
 
-// readKeys takes keys however an editor has saved or indented them.
+// readKeys takes keys however an editor has saved or indented them, and with comments beside them.
 func readKeys(r io.Reader) (string, error) {
 	text, err := settings.ReadText(io.LimitReader(r, 1<<20))
 	var keys strings.Builder
 	for line := range bytes.Lines(text) {
+		line, _, _ = bytes.Cut(line, []byte("#"))
 		fmt.Fprintf(&keys, "%s\n", bytes.TrimSpace(line))
 	}
 	return keys.String(), err

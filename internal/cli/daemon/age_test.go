@@ -40,7 +40,7 @@ func TestAnEncryptedSalvageOpensOnlyWithARecipientsKey(t *testing.T) {
 	first, firstPublic := newAgeKey(t)
 	second, secondPublic := newAgeKey(t)
 	foreign, _ := newAgeKey(t)
-	said, _, err := salvage(dir, path, "--recipient", " "+firstPublic+"\n", "--recipient", fileWith(t, "# the safe\r\n  "+secondPublic+"\r\n"))
+	said, _, err := salvage(dir, path, "--recipient", " "+firstPublic+"\n", "--recipient", fileWith(t, "# the safe\r\n  "+secondPublic+" # Kept by ops.\r\n"))
 	file, unwritten := os.ReadFile(path)
 	if err := errors.Join(unread, unkeyed, err, unwritten); err != nil || !strings.Contains(said, "It is encrypted") || bytes.Contains(file, []byte("ca.key")) {
 		t.Fatalf("it said %q: %v", said, err)
@@ -68,6 +68,7 @@ func TestAnEncryptedSalvageOpensOnlyWithARecipientsKey(t *testing.T) {
 		"no key":            {path, nil, "is encrypted, so name"},
 		"another key":       {path, identityFlag{fileWith(t, foreign)}, "for another key"},
 		"the public key":    {path, identityFlag{fileWith(t, firstPublic)}, "must hold private keys"},
+		"a key of SSH":      {path, identityFlag{fileWith(t, "-----BEGIN OPENSSH PRIVATE KEY-----\n")}, "a key of SSH"},
 		"the key itself":    {path, identityFlag{first}, "takes a file"},
 		"an encrypted key":  {path, identityFlag{path}, "is encrypted itself"},
 		"a missing key":     {path, identityFlag{path + ".key"}, "no such file"},
@@ -95,10 +96,12 @@ func TestABadRecipientIsNamedAndCostsNoBackup(t *testing.T) {
 		private:                                "holds a private key",
 		fileWith(t, "# a key\n"+private+"\n"):  "holds a private key",
 		public[:len(public)-1]:                 "must hold public keys",
-		"ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAA": "must hold public keys",
-		fileWith(t, ""):                        "no recipients",
-		"backup.pub":                           "no such file",
-		hybrid.Recipient().String():            "incompatible",
+		"ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAA": "a key of SSH",
+		fileWith(t, "-----BEGIN OPENSSH PRIVATE KEY-----\n"): "a key of SSH",
+		strings.ToLower(private):                             "holds a private key",
+		fileWith(t, ""):                                      "no recipients",
+		"backup.pub":                                         "no such file",
+		hybrid.Recipient().String():                          "incompatible",
 	} {
 		_, kept, err := salvage(dir, path, "--recipient", public, "--recipient", given)
 		if !kept || err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), private) {
