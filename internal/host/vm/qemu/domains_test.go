@@ -43,19 +43,27 @@ func TestAGuestCallsANameAndKeepsItsAddressThroughALiveMove(t *testing.T) {
 		_ = w.WriteMsg(m) // The guest fails without it.
 	}))
 	c.run("", "tenant create red")
-	c.run("", "-t red rule replace default egress any to 0.0.0.0/0 egress tcp/5000 to dns:*.pypi.test")
+	c.run("", "-t red rule replace default egress any to 0.0.0.0/0 egress tcp/5000 to dns:*.pypi.test egress tcp/443 to service:api")
 	g := c.create("red", "ci", "host-1", `
 		lookup() { nslookup -type=a "$1" 169.254.1.1 | awk '/^Address: 198/ { print $2 }'; }
 		echo "other name: [$(lookup evil.test)]"
 		echo "too soon: [$(echo hello | nc -w 1 %s 5000)]"
 		site=$(lookup files.pypi.test)
+		api() { while sleep 0.5; do echo "api $((j += 1)): [$(printf 'GET / HTTP/1.0\r\n\r\n' | timeout 5 nc 169.254.1.1 443 | grep -o 'HTTPS server')]"; done; }
+		api &
 		echo finished
 		i=0; while sleep 0.2; do echo "call $((i += 1)): [$(echo $i | timeout 2 nc $site 5000)]"; done`, site)
 	const answered, unanswered = `call \d+: \[(\d+)\]`, `call (\d+): \[\]`
 	g.says("other name: []", "too soon: []")
+	// The guest has no TLS, but only a controller tells it so.
+	const apiAnswered, apiUnanswered = `api (\d+): \[HTTPS server\]`, `api (\d+): \[\]`
 	g.awaitMore(answered, 2)
+	g.awaitMore(apiAnswered, 1)
 	c.run("", "-t red vm move ci host-2")
 	g.awaitMore(answered, 3)
+	g.awaitMore(apiAnswered, 2)
+	c.run("", "-t red rule remove default egress tcp/443 to service:api")
 	c.run("", "-t red rule remove default egress tcp/5000 to dns:*.pypi.test")
 	g.awaitMore(unanswered, 2)
+	g.awaitMore(apiUnanswered, 1)
 }
