@@ -127,34 +127,38 @@ func TestALenderCanNeitherForgeNorStallALoad(t *testing.T) {
 }
 
 func TestARackThatWasCutOffIsSentWhatItMissedOnce(t *testing.T) {
+	scriptOn(t, largeRack, cutRackOff)
+}
+
+func largeRack(w *world) { oneRackOneReplica(w); w.voters, w.fleet = 3, 15 }
+
+func cutRackOff(w *world) {
 	const groups, size = 40, 40 * 3200
-	scriptOn(t, func(w *world) { oneRackOneReplica(w); w.voters, w.fleet = 3, 15 }, func(w *world) {
-		tenant, sent := w.fillRack(), 0
-		hosts := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return w.truth.Ledger().Panel().Has(h.id) })
+	tenant, sent := w.fillRack(), 0
+	hosts := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return w.truth.Ledger().Panel().Has(h.id) })
+	for _, h := range hosts {
+		w.cutFor(4*timing.Lease, h)
+		h.tap = func(b []byte) {
+			if allParts(b) {
+				sent += len(b)
+			}
+		}
+	}
+	w.pass(2 * timing.Lease)
+	w.addGroups(tenant, groups)
+	w.toggle(timing.Off)
+	w.await(recovery, "their leases", func() bool { return !slices.ContainsFunc(hosts, func(h *host) bool { return !h.leased() }) })
+	for _, g := range w.truth.GroupIDs(tenant.id, "", 2*groups).Items {
 		for _, h := range hosts {
-			w.cutFor(4*timing.Lease, h)
-			h.tap = func(b []byte) {
-				if allParts(b) {
-					sent += len(b)
+			for _, r := range w.truth.Group(tenant.id, model.GroupRef{ID: g}).Rules {
+				if r.Lo == 2000 && !slices.Contains(h.tables[tenant.id].NewestRules(g), r) {
+					w.fail(StaleLease, "%s lacks a rule of group %d", h.name, g)
 				}
 			}
 		}
-		w.pass(2 * timing.Lease)
-		w.addGroups(tenant, groups)
-		w.toggle(timing.Off)
-		w.await(recovery, "their leases", func() bool { return !slices.ContainsFunc(hosts, func(h *host) bool { return !h.leased() }) })
-		for _, g := range w.truth.GroupIDs(tenant.id, "", 2*groups).Items {
-			for _, h := range hosts {
-				for _, r := range w.truth.Group(tenant.id, model.GroupRef{ID: g}).Rules {
-					if r.Lo == 2000 && !slices.Contains(h.tables[tenant.id].NewestRules(g), r) {
-						w.fail(StaleLease, "%s lacks a rule of group %d", h.name, g)
-					}
-				}
-			}
-		}
-		// Each host's first turn brings 16 parts, and the segment's end may move once while they return.
-		if copies := float64(sent-len(hosts)*16*wire.PartSize) / size; copies < 0.5 || copies > 2.5 {
-			w.fail(Progress, "the replicas sent it the changes %.1f times", copies)
-		}
-	})
+	}
+	// Each host's first turn brings 16 parts, and the segment's end may move once while they return.
+	if copies := float64(sent-len(hosts)*16*wire.PartSize) / size; copies < 0.5 || copies > 2.5 {
+		w.fail(Progress, "the replicas sent it the changes %.1f times", copies)
+	}
 }
