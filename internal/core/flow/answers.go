@@ -139,7 +139,8 @@ func (as *Answers) lacking(answers []Answer) (n int) {
 	return n
 }
 
-// sweep picks the answers that are over and have no flow and then, until a quarter of the room is free, those that no rule needs. It spares the renewed.
+// sweep picks the answers that are over and have no flow and then, until a quarter of the room is free, those that no rule needs.
+// Of those, the ones with a flow go last, since the next change may hand that flow to their name. It spares the renewed.
 func (as *Answers) sweep(uses Uses, renewed []Answer, now time.Duration) (gone []AnswerKey, _ error) {
 	const roomy = MostAnswers * 3 / 4
 	opened, err := uses.Opened()
@@ -162,8 +163,14 @@ func (as *Answers) sweep(uses Uses, renewed []Answer, now time.Duration) (gone [
 		}
 	}
 	if excess := len(as.held) - len(gone) - roomy; excess > 0 {
+		hasFlow := func(a Answer) int {
+			if first, inUse := opened[a.Addr]; inUse && a.Until >= first {
+				return 1
+			}
+			return 0
+		}
 		slices.SortFunc(needless, func(a, b Answer) int {
-			return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.Addr, b.Addr), slices.Compare(a.Digest[:], b.Digest[:]))
+			return cmp.Or(hasFlow(a)-hasFlow(b), cmp.Compare(a.Until, b.Until), cmp.Compare(a.Addr, b.Addr), slices.Compare(a.Digest[:], b.Digest[:]))
 		})
 		for _, a := range needless[:min(excess, len(needless))] {
 			gone = append(gone, a.AnswerKey)

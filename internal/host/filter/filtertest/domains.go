@@ -366,6 +366,40 @@ func aFullVMKeepsWhatItsRulesNeed(w *world) {
 	}
 }
 
+// A crawler's oldest answer is that of its longest connection.
+func aBusyVMKeepsTheAnswersOfItsFlows(w *world) {
+	w.enforce(red, add(clients, allEgress))
+	a := w.boot(red, w.h1, clients)
+	w.tell(a, api, stranger)
+	f := w.call(a)
+	w.net.Sleep(5 * time.Second)
+	w.must(w.fill(a, "%d.pypi.org", flow.MostAnswers/2))
+	w.enforce(red, append(w.name(clients, api, https), remove(clients, allEgress))...)
+	f.passes()
+}
+
+// The record of a connection from before an upgrade from 0.5.0 has a sequence number, where later ones have when they were opened.
+func anAnswerCoversAFlowFromBeforeNames(w *world) {
+	w.enforce(red, add(clients, allEgress))
+	a := w.boot(red, w.h1, clients)
+	w.enforce(red, a.floats(site))
+	out := outsider(w.h1, stranger)
+	f := w.flow(a, out, https).via(site)
+	f.passesAs(site)
+	m := w.beginMove(a, w.h1, w.h2) // It is the one way to write a record.
+	m.pause()
+	m.cargo.Records[0].Opened, m.cargo.Records[0].Ack = 0, 0xc0ffee00
+	m.resume()
+	out.port = uplink{w.h2}
+	m.finish(func() { f.passesAs(site) })
+	w.tell(a, api, stranger)
+	w.enforce(red, append(w.name(clients, api, https), remove(clients, allEgress))...)
+	w.net.Sleep(lapse)
+	w.must(w.fill(a, "%d.pypi.org", 512))
+	w.enforce(red, a.in(clients))
+	f.passesAs(site)
+}
+
 // Each version is judged by itself, by comparing text, and the filter must pass what all those of its window allow.
 func randomNamesMeanTheirAnswers(w *world) {
 	type rule struct {

@@ -218,6 +218,8 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"AFlowOutlivesItsAnswer", aFlowOutlivesItsAnswer},
 		{"ANamedEndIsBilledAndLimitedAsTheOutside", aNamedEndIsBilledAndLimitedAsTheOutside},
 		{"AnOldAnswerKeepsNoLaterFlow", anOldAnswerKeepsNoLaterFlow},
+		{"ABusyVMKeepsTheAnswersOfItsFlows", aBusyVMKeepsTheAnswersOfItsFlows},
+		{"AnAnswerCoversAFlowFromBeforeNames", anAnswerCoversAFlowFromBeforeNames},
 		{"AnAnswerOpensNothingThatIsBarred", anAnswerOpensNothingThatIsBarred},
 		{"AWildcardOpensNoPrivateAddress", aWildcardOpensNoPrivateAddress},
 		{"TheNextVMInheritsNoAnswer", theNextVMInheritsNoAnswer},

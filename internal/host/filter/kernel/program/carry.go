@@ -24,7 +24,7 @@ func ReadRecord(room *layout.RoomHeader, r *layout.FlowRecord, now time.Duration
 		Outbound: r.Who&layout.OutboundFlag != 0, State: uint8(state - layout.Datagram), Ack: r.Ack, Seen: TimeOf(r.Seen, now),
 	}
 	if c.Outbound {
-		c.Ack, c.Opened = 0, policy.Moment(r.Ack)
+		c.Ack, c.Opened = 0, openedAt(r, now)
 	}
 	if r.Who&layout.OutsideFlag != 0 {
 		c.Floating = policy.Addr(r.Who >> layout.FloatingShift)

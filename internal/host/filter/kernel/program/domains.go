@@ -1,6 +1,8 @@
 package program
 
 import (
+	"time"
+
 	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -19,9 +21,22 @@ type covering [domain.MostCovering]layout.Digest
 
 func (p *program) moment() bpf.Expr { return add(shr(&p.now, policy.MomentShift), policy.FirstMoment) }
 
+// A record that release 0.5.0 wrote has a sequence number in place of its moment. One that lies further ahead than any clock is off
+// by marks a flow that is older than every answer, as one that lies far behind does by itself.
+const furthestAhead, beforeAnswers = 1 << 10, policy.FirstMoment / 2
+
+// openedAt is opened, for a record that the agent reads.
+func openedAt(r *layout.FlowRecord, now time.Duration) policy.Moment {
+	if policy.Moment(r.Ack) > policy.MomentOf(now)+furthestAhead {
+		return beforeAnswers
+	}
+	return policy.Moment(r.Ack)
+}
+
 // opened is when the flow to the outside began.
 func (p *program) opened() *uint64 {
 	opened := p.Var(&p.flow.ack)
+	p.SetIf(gt(opened, add(p.moment(), furthestAhead)), opened, beforeAnswers)
 	p.SetIf(eq(&p.flow.control, 0), opened, p.moment())
 	return opened
 }
