@@ -47,9 +47,13 @@ The aims were under 1 ms more for a lookup, and under 5% of other flows' packet 
 
 The differences in the first three rows are near the noise, and one run's masqueraded packets were a quarter slower, with names and without. A flow by a name pays about 0.14 µs for each rule for a name on its port that is tried before its own, at its first packet and after each change.
 
+Changes are no slower beside names. In three runs of 10 s each, in turn on the same machine, p99 to enforced was 47.2 ms (worst 49.3) for `kestrel-names`, and 47.7 ms (51.4) for `kestrel-peak`. The aim was within 10%.
+
 ## What went wrong
 
 - The program loaded on Linux 7.3 and not on 6.1, which takes no map's key from a global function's memory. The key is now built on the stack.
 - A guest may ask for the name `*.pypi.org` itself. Its own digest would be the wildcard's, and would have opened a private address.
 - The simulation reported a query that passed after its revocation. A wide entry of an address list held the resolver, and the record knew only of the addresses that other probes used.
 - The first benchmark showed no cost for 200 names, since its caller had another rule for anywhere. It now checks that.
+- A full table gave up the oldest answers that no rule needed, which are those of a VM's longest connections. A swap from `0.0.0.0/0` to names then cut those. Answers with a flow now go last.
+- A record that 0.5.0 wrote has a sequence number where the moment now lies. Three in four of those are in the future, so no answer covered the flow. A moment in the future now counts as older than every answer.
