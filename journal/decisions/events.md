@@ -47,6 +47,9 @@ The leader logs it with the ends of rules, after the tenant's own due rules, and
 | be put off by some hours | It loses the same data, later. |
 | **stop the VM** | Chosen. The job ends, and its disk stays. |
 
+A suspension at first only made the deletion wait. But it refuses the tenant's extensions, so on a real cluster a VM was deleted in the second of `tenant resume`. Now a ttl that ends in a suspension stops its VM, as one from a backup does.
+To pause the ttl would leave no stopped VMs behind, but every sweep would have to carry the suspension's length, and jobs that are long out of date would run again.
+
 A ttl and protection refuse each other. To let protection merely outrank a ttl would make lifting it delete the VM.
 Hosts do not end a VM by themselves in an outage, since they cannot know of an extension. A rule with a ttl does end then, and so can bound a job's access.
 

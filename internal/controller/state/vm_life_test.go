@@ -104,3 +104,20 @@ func TestAGuestThatPowersItselfOffIsStopped(t *testing.T) {
 	f.report(f.vm("job"), vm.Crashed, "it panicked")
 	equal(t, "crashed VMs", f.Counts().VMsCrashed, 1)
 }
+
+// A suspended tenant's extensions are refused, so its VMs must not go at the moment when it is resumed.
+func TestATTLThatEndsInASuspensionOnlyStopsItsVM(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.change(createVM("ended"), createVM("later"), ttl("ended", 60), ttl("later", 7200))
+	f.change(change.Edit{SuspendTenant: &change.SuspendTenant{}})
+	f.expireAfter(time.Hour)
+	f.change(change.Edit{ResumeTenant: &change.ResumeTenant{}})
+	f.expireAfter(0)
+	if v := f.vm("ended"); v == nil || !v.Stopped || v.Expires != 0 {
+		t.Fatalf("the VM that its tenant could not extend is %+v", v)
+	}
+	equal(t, "whether the other is stopped", f.vm("later").Stopped, false)
+	f.expireAfter(time.Hour)
+	equal(t, "whether only the other is deleted", f.vm("later") == nil && f.VMCount() == 1, true)
+	checkIndexes(t, f.Live)
+}

@@ -23,11 +23,14 @@ func (s *Txn) indexLife(v, was, now *model.VM) {
 	}
 }
 
-// MayEndVMs reports whether a tenant's VMs end when their time is up. While an operator has cut it off, they may be evidence,
-// and after a restore, the tenant has had no chance to extend them.
+// MayEndVMs reports whether a tenant's VMs end when their time is up. While an operator has it in quarantine, they may be evidence,
+// and after a restore, the tenant has had no chance to extend them. In a suspension their end deletes nothing, and so need not wait.
 func (s *View) MayEndVMs(owner id.Tenant) bool {
 	t := s.TenantEntry(owner)
-	return t != nil && !s.ledger.Held() && !slices.ContainsFunc(t.Quarantines, model.ByOperator)
+	if t == nil || t.IsBeingDeleted() || s.ledger.Held() {
+		return false
+	}
+	return t.Suspension() != nil || !slices.ContainsFunc(t.Quarantines, model.ByOperator)
 }
 
 // VMsOverdue is how late the log is with the VMs that it may end.
