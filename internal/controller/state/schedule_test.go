@@ -166,3 +166,27 @@ func TestAScheduleSavesNoDiskThatARestoreMayHaveBroughtBack(t *testing.T) {
 	f.report(f.vm("db"), vm.Running, "")
 	equal(t, "it waits for the census", f.turn("db") == nil && strings.Contains(f.schedule("db").Problem, "every host has reported"), true)
 }
+
+func TestATokenThatMayNotDeleteSnapshotsCannotHaveAScheduleDoSo(t *testing.T) {
+	f := snapshotFixture(t)
+	as := func(tasks model.Tasks) func(change.Edit) apply.Command {
+		token := f.must(apply.Command{CreateToken: &apply.CreateToken{Role: model.RoleTenant, Tenant: f.tenant, Hash: model.HashToken(tasks.String()), Scope: model.Scope{Tasks: tasks}}}).Token
+		return func(e change.Edit) apply.Command {
+			c := f.edits(e)
+			c.Actor = token
+			return c
+		}
+	}
+	every := func(seconds int) change.Edit { return safeguard("db", change.SafeguardsPatch{SnapshotEvery: &seconds}) }
+	deployer, keeper := as(model.TaskVM|model.TaskSnapshotCreate), as(model.TaskVM|model.TaskSnapshot)
+	f.takeSnapshot("by-hand")
+	f.must(deployer(hourly("db", 3)))
+	f.save("db")
+	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
+	f.refused(deployer(every(60)), model.CodeForbidden, "allows snapshot")
+	for _, harmless := range []change.Edit{hourly("db", 3), hourly("db", 30), every(7200), protect("db", true), every(0)} {
+		f.must(deployer(harmless))
+	}
+	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
+	f.must(keeper(hourly("db", 1)))
+}

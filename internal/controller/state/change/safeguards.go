@@ -2,6 +2,7 @@ package change
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -64,7 +65,7 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 		g.Keep = cmp.Or(g.Keep, model.DefaultKeep)
 	}
 	if g.SnapshotEvery != 0 && g != v.Safeguards {
-		if err := ed.checkMaySchedule(v); err != nil {
+		if err := ed.checkMaySchedule(v, g); err != nil {
 			return err
 		}
 	}
@@ -83,14 +84,25 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 	return checkLife(v)
 }
 
-func (ed *Editor) checkMaySchedule(v *model.VM) *model.Error {
+func (ed *Editor) checkMaySchedule(v *model.VM, g model.Safeguards) *model.Error {
 	if !v.HasDisk() {
 		return model.Refuse(model.CodeInvalid, "snapshot_every_seconds", "only a VM with an image has a disk to take snapshots of")
 	}
 	if ed.base.Repository().Version == 0 {
 		return store.NoRepository()
 	}
-	return ed.checkSnapshotsInScope(v)
+	return cmp.Or(ed.checkMayPrune(v, g), ed.checkSnapshotsInScope(v))
+}
+
+// checkMayPrune keeps a token that may not delete a VM's snapshots from having a schedule delete them any sooner.
+func (ed *Editor) checkMayPrune(v *model.VM, g model.Safeguards) *model.Error {
+	was := v.Safeguards
+	sooner := was.SnapshotEvery == 0 || g.SnapshotEvery < was.SnapshotEvery || g.Keep < was.Keep
+	err := ed.scope.CheckTask(model.TaskSnapshot)
+	if err == nil || !sooner || !slices.ContainsFunc(ed.base.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool { return s.Scheduled }) {
+		return nil
+	}
+	return model.Refuse(err.Code, "", "that schedule would delete the snapshots of VM %s sooner; %s", v.Name, err.Message)
 }
 
 // checkSnapshotsInScope is for an edit after which the log may prune or restore any of the VM's snapshots.
