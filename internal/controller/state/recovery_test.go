@@ -124,3 +124,22 @@ func TestNoVMIsRecoveredWhileARestoreMayHaveForgottenALaterDisk(t *testing.T) {
 	f.must(apply.Command{DeclareHostOff: &apply.HostCommand{Host: f.hostIDs[0]}})
 	f.refused(f.edits(recoverVM("db")), model.CodeConflict, "may have a later one")
 }
+
+// The drain has printed the time of the newer snapshot, so it must not hide that the VM went further back.
+func TestADrainThatLeavesAVMAwaitsTheOthersAndNamesTheirDamage(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("old")
+	f.takeSnapshot("new")
+	f.must(apply.Command{CordonHost: &apply.CordonHost{Host: f.hostIDs[1], Cordoned: true}})
+	f.runGuest("web")
+	f.must(apply.Command{CordonHost: &apply.CordonHost{Host: f.hostIDs[1]}})
+	f.lose(f.hostIDs[0])
+	asked := f.must(drainFromSnapshots(f.hostIDs[0])).Version
+	problem := func() string { return new(f.Operation(id.Fleet, asked)).Problem() }
+	equal(t, "what ends the wait while db is being recovered", problem(), "")
+	f.claim("db")
+	f.reportSigns(f.vm("db"), vm.Failed, vm.SnapshotDamaged)
+	if said := problem(); !strings.Contains(said, "/web (it has no sound snapshot)") || !strings.Contains(said, "VM db ") {
+		t.Errorf("the drain says %q", said)
+	}
+}

@@ -12,13 +12,13 @@ const FailuresKept = 256
 // endCondition ends one, which has failed unless failure is nil.
 func (w *write) endCondition(key store.ConditionKey, failure *model.Failure) {
 	w.CloseCondition(key)
-	if op, _ := w.FindOperation(key.Tenant, key.Version); failure != nil && op.Failure == nil {
-		op.Failure = failure
+	if op, _ := w.FindOperation(key.Tenant, key.Version); failure != nil {
+		op.Failure = w.withFailure(op.Failure, failure)
 		w.StoreOperation(op)
 	}
 	// A drain has its own copy, since the tenant's may be forgotten before the drain ends.
-	if drain, _ := w.FindOperation(id.Fleet, key.Version); failure != nil && drain.Recorded && drain.Failure == nil {
-		drain.Failure = failure
+	if drain, _ := w.FindOperation(id.Fleet, key.Version); failure != nil && drain.Recorded {
+		drain.Failure = w.withFailure(drain.Failure, failure)
 		w.StoreOperation(drain)
 	}
 	w.complete(key.Tenant, key.Version)
@@ -28,6 +28,22 @@ func (w *write) endCondition(key store.ConditionKey, failure *model.Failure) {
 		w.forgetFailures(id.Fleet)
 	}
 	w.touch(key.Tenant)
+}
+
+// mostFailureText is the length past which an operation's failure takes on no further ones.
+const mostFailureText = 4096
+
+// withFailure keeps an operation's first failure. Those of recoveries are added, since each takes back the time that the write's answer gave for its VM.
+func (w *write) withFailure(first, next *model.Failure) *model.Failure {
+	switch {
+	case first == nil:
+		return next
+	case first.VM == next.VM || !w.IsRecovering(next.VM) || len(first.Why) > mostFailureText:
+		return first
+	}
+	both := *first
+	both.Why += "; " + next.Why
+	return &both
 }
 
 // complete tells the trail of an operation whose last condition has ended.

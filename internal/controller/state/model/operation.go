@@ -18,6 +18,8 @@ type Operation struct {
 	Failure *Failure
 	// Forgotten says that the write is older than a failure which is no longer kept, so it may have failed too.
 	Forgotten bool
+	// Recovers says that a VM in Open is being recovered, and has no trouble. That is worth waiting for, whatever has become of the others.
+	Recovers bool
 }
 
 // Condition is what a write still asks of one VM.
@@ -36,6 +38,9 @@ type Failure struct {
 
 // Problem returns the operation's failure or else its first trouble, and otherwise the empty text.
 func (o *Operation) Problem() string {
+	if o.Recovers {
+		return ""
+	}
 	if o.Failure != nil {
 		return o.Failure.Why
 	}

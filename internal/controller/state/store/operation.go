@@ -12,7 +12,8 @@ import (
 // Operation returns what a write still asks of a tenant's VMs or, with id.Fleet, of all tenants'. View.Enforced has the rest.
 func (s *View) Operation(t id.Tenant, v id.Version) (op model.Operation) {
 	for key := range s.operations.conditionsOf(t, v) {
-		op.Open = append(op.Open, model.Condition{Tenant: key.Tenant, VM: key.VM, Trouble: s.trouble(key.VM, v)})
+		c := model.Condition{Tenant: key.Tenant, VM: key.VM, Trouble: s.trouble(key.VM, v)}
+		op.Open, op.Recovers = append(op.Open, c), op.Recovers || c.Trouble == "" && s.IsRecovering(key.VM)
 	}
 	if owner, sweep := s.SweepOf(t, v); sweep != nil {
 		for _, left := range sweep.Left {

@@ -15,6 +15,12 @@ func (s *View) IsDead(h id.Host) bool {
 	return s.IsDown(h) && !s.ledger.MayHoldOldLease(s.ledger.Host(h))
 }
 
+// IsRecovering is false for a VM that is gone.
+func (s *View) IsRecovering(target id.VM) bool {
+	v := s.FindVM(target)
+	return v != nil && v.Recovering != 0
+}
+
 // NewestUsable returns the last of a VM's snapshots in which no host has found a fault, or nil.
 // One that is only in doubt is worth a try, since a restore checks every byte.
 func (s *View) NewestUsable(v id.VM) *model.DiskSnapshot {
