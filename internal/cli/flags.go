@@ -73,9 +73,28 @@ func (g *guarded) Set(text string) error {
 		if err != nil {
 			return errors.New("give a whole number")
 		}
+		if n < 0 && strings.HasPrefix(g.Type(), "u") {
+			return errors.New("it cannot be negative")
+		}
 		return g.Value.Set(strconv.FormatInt(n, 10))
 	}
 	return g.Value.Set(text)
+}
+
+// refuseSwitchValues keeps `--protect false` from turning the switch on, and taking its value for a name.
+func refuseSwitchValues(cmd *cobra.Command, args []string) (err error) {
+	if dash := cmd.ArgsLenAtDash(); dash >= 0 {
+		args = args[:dash]
+	}
+	meanings := map[string]string{"true": "true", "false": "false", "off": "false"}
+	for _, arg := range args {
+		cmd.Flags().Visit(func(f *pflag.Flag) {
+			if meant := meanings[strings.ToLower(arg)]; meant != "" && f.Value.Type() == "bool" {
+				err = fmt.Errorf("a switch takes its value after an equals sign, as in --%s=%s; if %q is a name, put it last, after --", f.Name, meant, arg)
+			}
+		})
+	}
+	return err
 }
 
 // refuseIdleFlags refuses those of the root's flags that the command would not read.

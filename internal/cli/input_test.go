@@ -23,6 +23,7 @@ func TestNumbersAreDecimal(t *testing.T) {
 	acme.sees("vm create web --count 010", "enforced")
 	acme.sees("vm show web-10", "running")
 	acme.fails("vm create db --count 0x2", "whole number")
+	acme.fails("events --after -1", "cannot be negative")
 }
 
 func TestALabelKeepsItsQuotes(t *testing.T) {
@@ -57,4 +58,13 @@ func TestACapitalMIsNotTakenForMinutes(t *testing.T) {
 	acme.fails("token create --ttl 6M", "minutes or months")
 	acme.fails("audit --since 6M", "how long ago")
 	acme.sees("audit --since 6m", "create")
+}
+
+func TestAValueAfterASwitchIsNotTakenForAName(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.fails("vm create db --protect false", "--protect=false")
+	acme.sees("vm create db --protect", "enforced")
+	acme.fails("vm update db --protect Off", "--protect=false")
+	acme.sees("vm create --protect -- false", "enforced")
+	acme.sees("vm show false", "protected")
 }

@@ -125,6 +125,9 @@ func argsOf(use string) cobra.PositionalArgs {
 	words := strings.Fields(use)[1:]
 	required := len(words) - strings.Count(use, "[")
 	return func(cmd *cobra.Command, args []string) error {
+		if err := refuseSwitchValues(cmd, args); err != nil {
+			return err
+		}
 		if len(args) < required || len(args) > len(words) && !strings.Contains(use, "...") {
 			return fmt.Errorf("usage: %s", cmd.UseLine())
 		}
