@@ -153,7 +153,7 @@ func newController(cfg Config) (*controller, error) {
 	}
 	c.steadyClock = c.nameSteadyClock(uint64(c.Node.ID))
 	c.leadership.Store(new(leadership))
-	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
+	c.writes = admission.New(func() bool { return c.log.Outpaced() }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
 	c.contact.replaying = true
 	c.contact.hear(c.Now())
 	for range laneCount() {

@@ -121,6 +121,8 @@ type Node struct {
 	leader   atomic.Uint64
 	// taskBegan is nil while the applier is idle.
 	taskBegan atomic.Pointer[time.Time]
+	// outpaced is the Status's as of the last tick.
+	outpaced atomic.Bool
 	// appliedIndex is where the machine stands.
 	appliedIndex atomic.Uint64
 	// gathering is nil, or readers whose batch has yet to be sent.
@@ -302,6 +304,7 @@ func (n *Node) tick() {
 			n.post(func(now time.Time) {
 				n.core.Applying(now.Sub(*cmp.Or(n.taskBegan.Load(), &now)))
 				n.core.Tick(now)
+				n.outpaced.Store(n.core.Status().Outpaced)
 			})
 		case <-n.ctx.Done():
 			return
@@ -351,6 +354,9 @@ func (n *Node) Status() Status {
 	status.Leader = n.Leader()
 	return status
 }
+
+// Outpaced is that of a recent Status. It takes no lock, since each write that waits for a slow log asks it again and again.
+func (n *Node) Outpaced() bool { return n.outpaced.Load() }
 
 // Done is closed when the replica stops, by Close or by itself.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
