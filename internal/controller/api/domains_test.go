@@ -120,7 +120,30 @@ func TestExplainAndTheTrailHaveNames(t *testing.T) {
 	must(acme.Change(ctx, onlyRules(rule("egress tcp/443 to dns:pypi.org")), client.NoWait()))
 	explains("dns:pypi.org", true, false, "dns:pypi.org")
 	explains("dns:github.com", false, false, "no rule")
-	explains("dns:gitlab.com", false, true, "no rule")
+	explains("dns:gitlab.com", false, true, "ask about one of its addresses")
+	must(acme.Quarantine(ctx, *quarantineOf("a"), client.NoWait()))
+	if got := must(acme.Explain(ctx, "a", "dns:pypi.org", "tcp/443")).Egress.Reason; !strings.HasSuffix(got, "quarantine") {
+		t.Errorf("in quarantine: %s", got)
+	}
+}
+
+func TestANameIsRefusedWhereItWouldGiveAWrongAnswer(t *testing.T) {
+	c, acme := withPyPI(t)
+	ctx := t.Context()
+	made := must(acme.Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "b"}}}))
+	for _, own := range []string{"dns:a.internal", "dns:build.group.internal", "dns:db.corp.internal"} {
+		refusal(t, errOf(acme.Explain(ctx, "b", own, "tcp/443")), client.CodeInvalid, "your own VMs")
+		refusal(t, errOf(acme.ExplainAt(ctx, client.AtVersion(made.Version), "b", own, "tcp/443")), client.CodeInvalid, "your own VMs")
+	}
+	must(c.Operator.SetNetwork(ctx, client.NetworkSettings{DNSZones: &[]string{"corp.internal"}}))
+	if got := must(acme.Explain(ctx, "b", "dns:db.corp.internal", "tcp/443")); !got.Allowed {
+		t.Errorf("to a name of the operator's: %+v", got)
+	}
+	refusal(t, errOf(acme.Probe(ctx, client.ProbeRequest{From: "a", To: "dns:files.pypi.org", Traffic: "tcp/443"})), client.CodeInvalid, "only explain")
+	refusal(t, errOf(acme.Flows(ctx, "a", client.FlowsQuery{Peer: "dns:files.pypi.org"})), client.CodeInvalid, "only explain")
+	if _, err := acme.Flows(ctx, "a", client.FlowsQuery{Peer: "files.pypi.org"}); err == nil || strings.Contains(err.Error(), "dns:") {
+		t.Errorf("a peer that is no VM gives %v", err)
+	}
 }
 
 // The backup may have a name that was revoked later.

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -38,6 +39,22 @@ func namedEnd(field, ref string) (_ end, isName bool, _ error) {
 	return end{name: string(p), covering: domain.NameOf(string(p)).Covering}, true, nil
 }
 
+// checkOutside refuses a name that hosts answer for themselves. Those VMs' rules decide, and an end with a name has none.
+func (e end) checkOutside(st *store.View) error {
+	if e.name != "" && st.IsTenantsOwn(domain.Pattern(e.name)) {
+		return frame.Fail(client.CodeInvalid, "to", "%s stands for your own VMs, which no rule reaches by a DNS name: give one by its own name, without dns: and .internal", e.name)
+	}
+	return nil
+}
+
+// findAddressed is findEnd, for a request that needs the end's address.
+func findAddressed(c *frame.Caller, st *store.View, field, ref string) (end, error) {
+	if strings.HasPrefix(fold.Text(ref), domain.Mark) {
+		return end{}, frame.Fail(client.CodeInvalid, field, "only explain takes a DNS name, since only a VM's host knows its addresses: give a VM or an IPv4 address here")
+	}
+	return findEnd(c, st, field, ref, "")
+}
+
 // covers is policy.Rule.Matches, for an end and its groups.
 func (q *question) covers(r *policy.Rule, d policy.Direction, peer end, peerGroups []id.Group) bool {
 	if held := q.st.FindDomain(r.Peer); held != nil && slices.Contains(q.coveringOf(peer), held.Pattern.Digest()) {
@@ -56,13 +73,9 @@ func (q *question) whyUnnamed(e end, peer id.Group) string {
 	return ""
 }
 
-// noteLookup says what a flow to a name needs beside a rule for anywhere, and which rules the question cannot judge.
+// noteLookup says what a flow to a name needs beside a rule for anywhere.
 func (q *question) noteLookup(out *client.Side) {
-	switch {
-	case q.to.name == "":
-	case !out.Allowed && len(out.Blocks) == 0:
-		out.Reason += "; for the rules that name addresses, ask about one of its addresses"
-	case out.Allowed && !slices.ContainsFunc(out.Matches, func(m client.Match) bool { return m.Rule.PeerDNS != "" }):
+	if q.to.name != "" && out.Allowed && !slices.ContainsFunc(out.Matches, func(m client.Match) bool { return m.Rule.PeerDNS != "" }) {
 		out.Reason += fmt.Sprintf("; no rule has that name, so %s can look it up only if it may call its resolver", q.from)
 	}
 }

@@ -53,10 +53,10 @@ func (s routes) explain(ctx context.Context, in *struct {
 	isLong := func(st *store.View) bool { return q.facts(st) > frame.LongList }
 	out, err := frame.ShowWeighed(ctx, s.Server, isLong, func(st *store.View, c *frame.Caller) (out client.Explanation, err error) {
 		q.st = st
-		if q.from, err = findEnd(c, st, "from", in.From); err != nil {
+		if q.from, err = findEnd(c, st, "from", in.From, ""); err != nil {
 			return out, err
 		}
-		if q.to, err = findEnd(c, st, "to", in.To); err != nil {
+		if q.to, err = findEnd(c, st, "to", in.To, ", or dns:NAME"); err != nil {
 			return out, err
 		}
 		if !q.followFloating() {

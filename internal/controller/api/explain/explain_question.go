@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
 	"strings"
@@ -26,17 +27,17 @@ type end struct {
 	covering []domain.Digest
 }
 
-// findEnd finds a VM by its id, name or address. Any other address stays bare, whoever has it.
-func findEnd(c *frame.Caller, st *store.View, field, ref string) (end, error) {
+// findEnd finds a VM by its id, name or address. Any other address stays bare, whoever has it. The hint ends a refusal.
+func findEnd(c *frame.Caller, st *store.View, field, ref, hint string) (end, error) {
 	if e, isName, err := namedEnd(field, ref); isName {
-		return e, err
+		return e, cmp.Or(err, e.checkOutside(st))
 	}
 	if addr, err := netip.ParseAddr(strings.TrimSpace(ref)); err == nil && addr.Is4() {
 		return end{vm: st.VMAt(c.Tenant, policy.AddrFrom(addr)), addr: policy.AddrFrom(addr)}, nil
 	}
 	v := st.VM(c.Tenant, view.VMRef(ref))
 	if v == nil {
-		return end{}, frame.Fail(client.CodeNotFound, field, "there is no VM %.80q: give a VM's name or id, an IPv4 address, or dns:NAME", ref)
+		return end{}, frame.Fail(client.CodeNotFound, field, "there is no VM %.80q: give a VM's name or id, or an IPv4 address%s", ref, hint)
 	}
 	return end{vm: v, addr: v.Addr}, nil
 }

@@ -114,6 +114,9 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 		missing := fmt.Sprintf("no rule of %s's groups (%s) allows %s", self, strings.Join(names, ", "), wanted)
 		out.Reason = strings.Join(append([]string{missing}, nearMisses...), "; ")
 	}
+	if peer.name != "" && !out.Allowed {
+		out.Reason += "; for the rules that name addresses, ask about one of its addresses"
+	}
 	if peer.masqueraded && !out.Allowed {
 		out.Reason += "; such a caller shows only its host's address, so it takes a rule for 0.0.0.0/0"
 	}

@@ -112,7 +112,7 @@ func planListing(c *frame.Caller, st *store.View, ref client.VMID, peerRef strin
 	l.query = vm.FlowsQuery{Tenant: v.Tenant, VM: policy.End{Addr: v.Addr, VM: v.ID}, Limit: limit}
 	l.out = client.Flows{Connections: []client.Connection{}, Refusals: []client.RefusedPacket{}, Gaps: []string{}}
 	if peerRef != "" {
-		peer, err := findEnd(c, st, "peer", peerRef)
+		peer, err := findAddressed(c, st, "peer", peerRef)
 		if err == nil && peer.addr == 0 {
 			err = frame.Fail(client.CodeInvalid, "peer", "0.0.0.0 is nobody's address: to list the flows with every peer, name none")
 		}

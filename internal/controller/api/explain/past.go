@@ -117,6 +117,9 @@ func (s routes) explainAt(ctx context.Context, moment string, q question, from, 
 		}
 		q.machines = slices.Values(machines)
 		s.Backend.Peek(func(st *store.View) {
+			if err = q.to.checkOutside(st); err != nil {
+				return
+			}
 			q.st = st.With(&e.Excerpt)
 			if q.followFloating() {
 				out.Body = q.judge()

@@ -109,10 +109,10 @@ func compileProbe(in client.ProbeRequest) (*vm.Probe, error) {
 }
 
 func findProbeEnds(c *frame.Caller, st *store.View, in client.ProbeRequest, spec *vm.Probe) (p probing, err error) {
-	if p.from.end, err = findEnd(c, st, "from", string(in.From)); err != nil {
+	if p.from.end, err = findAddressed(c, st, "from", string(in.From)); err != nil {
 		return p, err
 	}
-	if p.to.end, err = findEnd(c, st, "to", in.To); err != nil {
+	if p.to.end, err = findAddressed(c, st, "to", in.To); err != nil {
 		return p, err
 	}
 	switch {

@@ -18,7 +18,8 @@ func ParsePattern(text string) (domain.Pattern, *Error) {
 	text = strings.TrimPrefix(fold.Text(text), domain.Mark)
 	p := domain.Pattern(strings.TrimSuffix(text, "."))
 	err := p.Check()
-	_, notAddr := netip.ParseAddr(text)
+	addr, _, _ := strings.Cut(text, "/")
+	_, notAddr := netip.ParseAddr(addr)
 	switch {
 	case err == nil:
 		return p, nil
@@ -53,6 +54,20 @@ func hostIn(text string) domain.Pattern {
 		return ""
 	}
 	return domain.Pattern(fold.Text(u.Hostname()))
+}
+
+// meantName returns the pattern in a peer that lacks the mark, or has another or quotes around it. It is empty for any other peer.
+func meantName(peer string) domain.Pattern {
+	_, marked, _ := strings.Cut(strings.Trim(peer, `'"`), ":")
+	switch {
+	case strings.HasPrefix(peer, "*.") && domain.Pattern(peer).Check() == nil:
+		return domain.Pattern(peer)
+	case strings.Contains(string(hostIn(peer)), "."):
+		return hostIn(peer)
+	case strings.Contains(marked, ".") && domain.Pattern(marked).Check() == nil:
+		return domain.Pattern(marked)
+	}
+	return ""
 }
 
 func compileDomain(in client.Rule, d policy.Direction) (peerName string, _ *Error) {

@@ -34,7 +34,8 @@ func TestABadDNSNameIsRefusedWithItsCause(t *testing.T) {
 		"https://pypi.org": "write dns:pypi.org", "*.pypi.org": "write dns:*.pypi.org", "dns:.pypi.org": "write dns:*.pypi.org",
 		"dns:bücher.example": "dns:xn--bcher-kva.example", "dns:*.bücher.example": "dns:*.xn--bcher-kva.example", "dns:pypi.оrg": "not in ASCII",
 		"dns:api-*.github.com": "whole first label", "dns:*.*.com": "whole first label", "dns:**.pypi.org": "whole first label", "dns:a.org,b.org": "holds ','",
-		"dns:192.0.2.1": "CIDR", "dns:192.0.2.0/24": "DNS name", "dns:2001:db8::1": "is an address",
+		"'dns:*.pypi.org'": "write dns:*.pypi.org", `"dns:pypi.org"`: "write dns:pypi.org", "fqdn:pypi.org": "write dns:pypi.org", "::ffff:192.0.2.1": "not IPv4",
+		"dns:192.0.2.1": "CIDR", "dns:192.0.2.0/24": "CIDR", "dns:2001:db8::1": "is an address",
 		"dns:" + strings.Repeat("a", 64) + ".org": "over 63", "dns:" + strings.Repeat("a.", 5000) + "org": "253",
 	} {
 		if _, err := Parse("egress tcp/443 to " + typed); err == nil || !strings.Contains(err.Message, says) || len(err.Message) > 400 {

@@ -39,8 +39,8 @@ func Parse(line string) (client.Rule, *Error) {
 	case strings.HasPrefix(peer, domain.Mark):
 		pattern, _ := ParsePattern(peer) // Compile refuses a bad one.
 		r.PeerDNS = cmp.Or(string(pattern), peer)
-	case strings.HasPrefix(peer, "*.") && domain.Pattern(peer).Check() == nil || strings.Contains(string(hostIn(peer)), "."):
-		return r, wrong("peer_dns", "%.80q is neither a group nor a CIDR: for a DNS name, write dns:%s", peer, cmp.Or(string(hostIn(peer)), peer))
+	case meantName(peer) != "":
+		return r, wrong("peer_dns", "%.80q is neither a group nor a CIDR: for a DNS name, write dns:%s", peer, meantName(peer))
 	case strings.ContainsAny(peer, "/:") || strings.Count(peer, ".") == 3 && strings.Trim(peer, digits+".") == "":
 		r.CIDR = peer
 	default:

@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -96,7 +95,7 @@ func (ed *Editor) checkDomains(diffs []model.Diff[model.Domain]) *model.Error {
 			continue
 		}
 		now++
-		if ed.isTenantsOwn(diff.After.Pattern) {
+		if ed.base.IsTenantsOwn(diff.After.Pattern) {
 			return model.Refuse(model.CodeInvalid, "peer_dns", "%s stands for your own VMs, which no rule reaches by a DNS name: name one of their groups instead", diff.After.Pattern)
 		}
 	}
@@ -104,14 +103,6 @@ func (ed *Editor) checkDomains(diffs []model.Diff[model.Domain]) *model.Error {
 		return model.Refuse(model.CodeQuota, "", "tenant %s would have %d DNS names in its rules, and the quota is %d; remove some, or ask the operator for more", ed.Tenant.Name, now, limit)
 	}
 	return nil
-}
-
-// isTenantsOwn reports whether hosts answer for a pattern's names themselves, so that its rule could allow nothing.
-func (ed *Editor) isTenantsOwn(p domain.Pattern) bool {
-	n, within := names.Parse(p.Base() + ".")
-	delegation := ed.base.Network().Delegation
-	above := func(zone string) bool { return p.IsWildcard() && (n.Text == "" || strings.HasSuffix(zone, "."+n.Text)) }
-	return within && (n.Group || delegation.ZoneOf(n.Text) == "" && !slices.ContainsFunc(delegation.Zones, above))
 }
 
 // hintAtDomain adds to the refusal of a peer group that looks like a DNS name.

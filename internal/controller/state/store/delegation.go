@@ -3,8 +3,10 @@ package store
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -53,3 +55,11 @@ func (s *View) DelegationOf(given []string) (d policy.Delegation, err *model.Err
 
 // ZonesUnnamed reports whether the operator has yet to say which of its zones such a cluster's guests were using.
 func (s *View) ZonesUnnamed() bool { return s.settings.Network.ZonesUnnamed }
+
+// IsTenantsOwn reports whether hosts answer for a pattern's names themselves, with the addresses of a tenant's VMs.
+func (s *View) IsTenantsOwn(p domain.Pattern) bool {
+	n, within := names.Parse(p.Base() + ".")
+	delegation := s.Network().Delegation
+	above := func(zone string) bool { return p.IsWildcard() && (n.Text == "" || strings.HasSuffix(zone, "."+n.Text)) }
+	return within && (n.Group || delegation.ZoneOf(n.Text) == "" && !slices.ContainsFunc(delegation.Zones, above))
+}
