@@ -10,4 +10,4 @@ edits:
     new: |
       if reply, _ = r.answers(p, inbound); reply { return true, 0 }
       k, _ := keyOfCall(&p.Header, p.Peer, outbound)
-      return false, packet.Denial(r.judge(p, k))
+      return false, packet.Denial(r.judge(p, k, policy.Naming{}))
