@@ -1,7 +1,7 @@
 about: A host that hears nothing goes on being granted leases until its fence.
 tests:
   - package: internal/lab/sim
-    run: TestChangesAreConfirmedSoonAfterAZoneIsLost/deaf_of_15
+    run: TestChangesAreConfirmedSoonAfterAZoneIsLost/deaf
     says: was not confirmed in
 edits:
   - file: internal/host/agent/core/lease.go
