@@ -32,11 +32,11 @@ test: test-race test-alone test-simulations test-bridge
 
 # Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
 # The state uses several goroutines only to load and to hash itself, which this one of its tests covers.
-RACE_FLAGS ?= -p $$(($$(nproc) / 4 + 1))
+RACE_TEST ?= go test -p $$(($$(nproc) / 4 + 1))
 # These take longest, and so start first.
 LONGEST := ./internal/host/filter/kernel ./internal/controller/api ./internal/cli/daemon/kerneltest ./internal/controller/replica ./cmd/palisade ./internal/host/repository
 test-race:
-	go test -race -timeout 20m $(RACE_FLAGS) $(LONGEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
+	$(RACE_TEST) -race -timeout 20m $(LONGEST) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
 	go test -race -run '^TestASaveAndLoadAfterAnyCommandChangesNothing$$' ./internal/controller/state
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
