@@ -2,16 +2,31 @@
 
 The journal records how Palisade came to its design: each problem, the options that were tried, their numbers, and what failed.
 A page describes the code as it was when the page was written. [The manual](../docs/README.md) describes it as it is.
-A page is marked as superseded if its design has since been replaced, and it then links to its successor.
-The testers, reviewers and auditors that these pages mention were language models. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 
+## Decisions that still hold
 
-After adding a page, run `journal/index.sh` to update this index.
+Read these first. The rest of the design follows from them.
 
-## Decisions
+| decision | the question that it answers |
+| --- | --- |
+| [How a change reaches the hosts](decisions/update-scheme.md) | Hosts cannot switch at one instant, so how is no packet wrongly allowed or dropped while a change spreads? |
+| [The lease](decisions/lease.md) | How can a change be confirmed when a host never answers? |
+| [Witnesses](decisions/witnesses.md) | How does traffic go on while the controllers are down? |
+| [Renewals have a path of their own](decisions/own-path.md) | Why does a backlog of changes cost no host its lease? |
+| [Editions, lanes and tallies](decisions/lanes.md) | How do updates reach thousands of hosts? |
+| [The kernel filter in eBPF](decisions/kernel-filter.md) | How does a host judge each packet? |
+| [A result counts once most voters have repeated it](decisions/repeated-results.md) | What stops a faulty controller from giving a wrong answer? |
+| [The layers of the state](decisions/state-layers.md) | How is the state machine's code divided? |
+| [Groups and VMs in pages](decisions/pages.md) | How does a controller hold a region's state in memory? |
+| [The log's window follows the applier's line](decisions/line.md) | How many writes does a busy controller let in? |
+| [One cluster clock](decisions/cluster-clock.md) | When does a rule or a token expire, if the machines' clocks are wrong? |
+| [Disks and stores are records](decisions/disk-records.md) | How does a host know which copy of a disk may boot? |
+| [Old data crosses a bridge](decisions/bridge.md) | How does the data of earlier releases open? |
+| [The simulation](decisions/simulation.md) | How are faults that last milliseconds tested? |
+
+### Hold in full
 
 - [Address lists: an outside end has groups too](decisions/address-lists.md)
-- [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
 - [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
 - [A host is sent, reconciles and reports only the VMs that changed](decisions/amendments.md)
 - [The operator's own certificate](decisions/api-certificate.md)
@@ -22,7 +37,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The bench](decisions/bench.md)
 - [Blocks](decisions/blocks.md)
 - [Old data crosses a bridge](decisions/bridge.md)
-- [Who holds the bucket's key](decisions/bucket-signatures.md)
 - [Asking a bucket for its versions](decisions/bucket-versions.md)
 - [One budget of time for each tenant, and a pace for its clients](decisions/budget.md)
 - [Room in the kernel's cells](decisions/cells.md)
@@ -31,7 +45,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Closing networks, not addresses](decisions/closed-networks.md)
 - [One cluster clock](decisions/cluster-clock.md)
 - [A cold return](decisions/cold-return.md)
-- [Keeping the collector out of the applier's way](decisions/collections.md) (partly superseded)
 - [Why a commit was slow, and what starts a spell](decisions/commit-path.md)
 - [A trail with every effect](decisions/complete-trail.md)
 - [A console that acts](decisions/console-that-acts.md)
@@ -44,19 +57,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Serving hosts from event loops](decisions/event-loops.md)
 - [Events are the history's records, dealt off the applier](decisions/events.md)
 - [What one client can take](decisions/exhaustion.md)
-- [Rules and blocks that expire](decisions/expiry.md) (partly superseded)
-- [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
 - [Fewer trips for a change](decisions/fewer-trips.md)
 - [A host asks its peers for the controllers](decisions/finding-controllers.md)
 - [A session holds no barrier before its first grant](decisions/first-grant.md)
-- [Floating addresses](decisions/floating-addresses.md) (partly superseded)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [A slow change takes one request](decisions/following.md)
 - [Real guests](decisions/guests.md)
 - [What a controller's stop or loss costs](decisions/handover.md)
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)
-- [Keeping history](decisions/history.md)
-- [Knowing that hosts have fallen behind](decisions/host-lag.md) (partly superseded)
 - [Which HTTP server, and what a read waits for](decisions/http2.md)
 - [Identity: who may speak, and how a machine gets in](decisions/identity.md)
 - [What a change revokes, grants and costs](decisions/impact.md)
@@ -67,19 +75,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What a host's counts of bytes can lose](decisions/last-counts.md)
 - [Leases that count from the last grant](decisions/last-grant.md)
 - [The layout, and a cold review of it](decisions/layout.md)
-- [The lease](decisions/lease.md)
 - [Limits of bandwidth and disk](decisions/limits.md)
 - [The log's window follows the applier's line](decisions/line.md)
-- [The link: sealed datagrams that any replica can send](decisions/link.md) (partly superseded)
 - [Live moves](decisions/live-moves.md)
 - [The lost page, and the large guest that did not move](decisions/lost-page.md)
 - [The models](decisions/model.md)
 - [Mutants as overlays](decisions/mutants.md)
 - [Names without guesses](decisions/names-without-guesses.md)
-- [Names](decisions/names.md) (partly superseded)
 - [Masquerading without guesses](decisions/nat.md)
-- [The nftables filter](decisions/nftables.md) (superseded)
-- [One way to upgrade](decisions/one-way-to-upgrade.md) (partly superseded)
 - [Storing what a write still asks](decisions/operations.md)
 - [Renewals have a path of their own](decisions/own-path.md)
 - [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
@@ -96,17 +99,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Designs for leases that were not built](decisions/rejected-leases.md)
 - [Renewing guests in place](decisions/renewal.md)
 - [A result counts once most voters have repeated it](decisions/repeated-results.md)
-- [How replicas check their state](decisions/replica-checks.md) (partly superseded)
 - [Rescue](decisions/rescue.md)
 - [The restarted voter](decisions/restarted-voter.md)
 - [A restore reopens nothing](decisions/restore-review.md)
 - [Backup and restore](decisions/restore.md)
 - [A host that shuts down gives its lease back](decisions/returned-leases.md)
-- [Rounds, relays and scoped delivery](decisions/rounds.md) (partly superseded)
 - [Rule sets: what does a Terraform resource own?](decisions/rule-sets.md)
 - [The CLI and the console: say only what is known](decisions/saying-only-what-is-known.md)
-- [The scheduler under faults and floods](decisions/scheduler-under-faults.md)
-- [One scheduler in place of five throttles](decisions/scheduler.md) (partly superseded)
 - [The log schedules snapshots, and a recovery is a switch of disks](decisions/schedules-and-recovery.md)
 - [A whole tenant, or only what a host needs](decisions/scoped-delivery.md)
 - [Keys, user data and dry runs](decisions/seeds-and-dry-runs.md)
@@ -118,32 +117,63 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The simulation](decisions/simulation.md)
 - [Finding a host that is slow](decisions/slow-hosts.md)
 - [The snapshots' keys](decisions/snapshot-keys.md)
-- [Readers get frozen copies of the state](decisions/snapshots.md) (partly superseded)
 - [A small tree of our own beneath the sorted containers](decisions/sorted-containers.md)
 - [The layers of the state](decisions/state-layers.md)
-- [The state machine](decisions/state-machine.md) (partly superseded)
 - [The store is sealed](decisions/store-seal.md)
-- [The store](decisions/store.md)
 - [Stub hosts](decisions/stub-hosts.md)
 - [Summonses: a healthy host is not fenced for its controller](decisions/summons.md)
 - [Suspending a large tenant](decisions/suspension.md)
 - [Letting a swap take its allowance in advance](decisions/swaps-in-advance.md)
 - [A switch of disks is noted after it is decided, and before the new disk boots](decisions/switch-notes.md)
-- [Terraform: a replacement that is refused](decisions/terraform-replacements.md) (partly superseded)
 - [Terraform: finding the tainted resources of a plan](decisions/terraform-tainted.md)
 - [Terraform: one resource for one object](decisions/terraform-whole-objects.md)
-- [Terraform: what is a resource?](decisions/terraform.md) (partly superseded)
 - [Judging tokens on facts that hold](decisions/token-authority.md)
 - [The tunnel's secret](decisions/tunnel-secret.md)
 - [One reader of typed times](decisions/typed-times.md)
 - [A history must clear the time on 0.4.0](decisions/uncleared-tenants.md)
 - [How a change reaches the hosts](decisions/update-scheme.md)
-- [The upgrade from 0.2.3](decisions/upgrade.md) (superseded)
 - [Usage](decisions/usage.md)
 - [What a barrier waits for on its way to hosts](decisions/waits-at-hosts.md)
 - [Windows in pages, and the feed in segments](decisions/windows.md)
 - [Witnesses](decisions/witnesses.md)
 - [What a zone's return waited for](decisions/zone-return.md)
+
+### Hold in part
+
+Each says which part has been replaced, and links to its successor.
+
+- [Admission: what to refuse, and when](decisions/admission.md)
+- [Who holds the bucket's key](decisions/bucket-signatures.md)
+- [Keeping the collector out of the applier's way](decisions/collections.md)
+- [Rules and blocks that expire](decisions/expiry.md)
+- [One fair queue, and what stands before it](decisions/fair-queue.md)
+- [Floating addresses](decisions/floating-addresses.md)
+- [Keeping history](decisions/history.md)
+- [Knowing that hosts have fallen behind](decisions/host-lag.md)
+- [The lease](decisions/lease.md)
+- [The link: sealed datagrams that any replica can send](decisions/link.md)
+- [Names](decisions/names.md)
+- [One way to upgrade](decisions/one-way-to-upgrade.md)
+- [How replicas check their state](decisions/replica-checks.md)
+- [Rounds, relays and scoped delivery](decisions/rounds.md)
+- [The scheduler under faults and floods](decisions/scheduler-under-faults.md)
+- [One scheduler in place of five throttles](decisions/scheduler.md)
+- [Readers get frozen copies of the state](decisions/snapshots.md)
+- [The state machine](decisions/state-machine.md)
+- [The store](decisions/store.md)
+- [Terraform: a replacement that is refused](decisions/terraform-replacements.md)
+- [Terraform: what is a resource?](decisions/terraform.md)
+
+## Superseded decisions
+
+- [The nftables filter](decisions/nftables.md)
+- [The upgrade from 0.2.3](decisions/upgrade.md)
+
+## Details
+
+These hold corner cases and mechanisms that are too fine for the manual.
+
+- [Details of the API](details/reference.md)
 
 ## Measurements and audits
 
@@ -178,707 +208,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Where a region's time goes](measurements/where-time-goes.md)
 - [What a write costs](measurements/write-path.md) (partly superseded)
 
-## Bugs: api
+## Bugs
 
-- [Applying an unchanged policy failed for an earlier VM](bugs/api/apply-took-a-vms-failure.md)
-- [An empty set, and the zero time, passed for absent ones](bugs/api/blank-set-and-zero-time.md)
-- [Two blocks given as arguments became one](bugs/api/block-arguments-merged.md)
-- [A block that came just as the clocks stepped back was lifted early](bugs/api/block-at-step-back-lifted-early.md)
-- [Block lists were read by guessing](bugs/api/block-lists-misread.md)
-- [Plain lists of blocks were refused, and some columns were ignored](bugs/api/block-lists-refused-or-overread.md)
-- [One block in an unusual order became two wide ones](bugs/api/block-words-split.md)
-- [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
-- [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
-- [The Go client missed two ways for a write to be in doubt](bugs/api/client-missed-two-doubts.md)
-- [A clock that was set back revived an expired token](bugs/api/clock-set-back-revived-token.md)
-- [Steps of the clocks ended good tokens](bugs/api/clock-steps-ended-good-tokens.md)
-- ["Load the latest" dropped a rule's typed life](bugs/api/console-dropped-typed-life.md)
-- [A life that was typed and erased made a rule permanent](bugs/api/console-erased-life-dropped-end.md)
-- [The console said that a lift ended all blocking of an address](bugs/api/console-lift-said-unblocked.md)
-- [A form lifted a quarantine that it had not shown](bugs/api/console-lifted-later-quarantine.md)
-- [The console lost what was typed in a form](bugs/api/console-lost-typed-text.md)
-- [The console restored over a disk that had changed](bugs/api/console-restored-over-a-change.md)
-- [Small wrongs of the console](bugs/api/console-small-wrongs.md)
-- [`vm flows` called a cut connection established](bugs/api/cut-connection-shown-established.md)
-- [A cut-off controller gave every new client a date that the others refused](bugs/api/cut-off-controller-gave-old-date.md)
-- [A dead controller hid the others' reason for a refusal](bugs/api/dead-endpoint-hid-refusal.md)
-- [A write that took effect got a refusal](bugs/api/done-but-refused.md)
-- [A dry run said nothing of blocks](bugs/api/dry-run-hid-blocks.md)
-- [A listed rule whose time had passed still counted](bugs/api/ended-rule-still-counted.md)
-- [A write failed over, and then gave up on the working controller's 428](bugs/api/failover-ends-in-outdated.md)
-- [A rule that one fast clock of two dated outlives its term](bugs/api/fast-clock-of-two-prolongs-rule.md)
-- [`host revoke` returned while the host still passed traffic](bugs/api/host-revoke-returned-early.md)
-- [Hosts get two times if two clocks of four are fast](bugs/api/hosts-get-two-times.md)
-- [Two requests on a new HTTP/2 connection broke it](bugs/api/http2-header-table.md)
-- [`If-Match` was ignored on some routes, and missed some members](bugs/api/if-match-ignored.md)
-- [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
-- [Idempotency keys were forgotten in seconds](bugs/api/keys-forgotten.md)
-- [With 64 zones, a zone's only host could not get a new one](bugs/api/last-zone-could-not-be-renamed.md)
-- [A token that was made after a move read another group's snapshot](bugs/api/later-token-read-snapshot.md)
-- [A leap of the clocks ended an address's rest](bugs/api/leap-ends-address-rest.md)
-- [A group's token could not apply its own export](bugs/api/limited-token-could-not-apply.md)
-- [A list was confirmed before a grant that it kept](bugs/api/list-confirmed-before-its-grant.md)
-- [Lists dropped or repeated a renamed VM or group](bugs/api/list-skips-renamed.md)
-- [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
-- [A non-voter's fast clock outvoted a lone voter's](bugs/api/non-voter-trusted-its-clock.md)
-- [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
-- [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
-- [One fast clock of two ended rules and tokens](bugs/api/one-clock-of-two-ended-rules.md)
-- [The trail gave actions that the OpenAPI document forbade](bugs/api/openapi-lacked-audit-actions.md)
-- [A search of a day missed its last hour where the clocks change at midnight](bugs/api/owner-missed-last-hour-of-day.md)
-- [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
-- [A prefix length could still become a description](bugs/api/prefix-length-became-description.md)
-- [A preview said that a block would be altered, and it was not](bugs/api/preview-showed-unchanged-block.md)
-- [A config file with no authority made a useless join token](bugs/api/public-config-made-useless-join-token.md)
-- [A stray quote left rows of a list unblocked](bugs/api/quote-swallowed-rows-of-blocks.md)
-- [A read-only token read what was typed at a serial console](bugs/api/read-only-token-read-console.md)
-- [Adding a block again after the clocks leapt lifted it early](bugs/api/readded-block-lifted-early.md)
-- [A block that was added again after a leap served its life twice](bugs/api/readded-block-served-twice.md)
-- [A block that was added again under slow clocks kept only its first term](bugs/api/readded-block-under-slow-clocks.md)
-- [`rule add` could alter a rule with no note](bugs/api/refused-preview-unmentioned.md)
-- [A controller that was removed while it joined got the authority's key](bugs/api/removed-joiner-got-the-key.md)
-- [A chain with a renewed issuer depended on its order](bugs/api/renewed-issuer-passed-over.md)
-- [A repeated `agent join` ignored its flags](bugs/api/repeated-join-ignored-flags.md)
-- [A limited token reached another group's data through a snapshot](bugs/api/reset-gave-forbidden-snapshot.md)
-- [A block outlasted its end if the controller restarted just after a reboot](bugs/api/restart-after-reboot-kept-a-block.md)
-- [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
-- [An edit of one rule altered another](bugs/api/rule-edit-altered-another.md)
-- [A search of the log of ports](bugs/api/search-with-no-port-timed-out.md)
-- [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
-- [A rule that ended on time took its group's longer ones](bugs/api/short-rule-took-long-rules.md)
-- [One slow search of the log of ports locked the operators out](bugs/api/slow-search-locked-operators-out.md)
-- [A small step of the clocks prolonged a token](bugs/api/small-step-prolonged-token.md)
-- [Three small wrong answers](bugs/api/small-wrong-answers.md)
-- [A lagging replica resolved names, and listed leases, in its old state](bugs/api/stale-names.md)
-- [A tenant's deletion was confirmed while its VMs talked](bugs/api/tenant-delete-confirmed-early.md)
-- [A tenant's name hid another tenant's address](bugs/api/tenant-name-hid-an-address.md)
-- [Some times were guessed](bugs/api/times-guessed.md)
-- [A leaked token's child outlived its revocation](bugs/api/token-sheds-children.md)
-- [After two reboots, a new block lasted its whole life again](bugs/api/two-reboots-kept-a-new-block.md)
-- [`usage` misread some periods](bugs/api/usage-misread-its-period.md)
-- [A report of usage from before the year 0 was not JSON](bugs/api/usage-year-broke-json.md)
-- [`vm exec` named the wrong cause, and the guide promised too much JSON](bugs/api/vm-exec-blamed-the-filter.md)
-- [`wait` failed for a VM that the change never touched](bugs/api/wait-blamed-unrelated-vm.md) (superseded)
-- [`wait` called another tenant's version enforced](bugs/api/wait-for-another-tenants-version.md)
-- [`wait` succeeded while the change's VM still ran, or never started](bugs/api/wait-forgets-vms.md) (superseded)
-- [The client's watchdog spun during a long download](bugs/api/watchdog-spun-in-long-download.md)
+[The index of bugs](bugs/README.md) lists them by area. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
+The testers, reviewers and auditors that the journal mentions were language models.
 
-## Bugs: clock
-
-- [A restore went by one machine's clock](bugs/clock/restore-went-by-one-clock.md)
-
-## Bugs: disks
-
-- [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
-- [A store that was accepted during a census booted an old disk](bugs/disks/accept-in-census-booted-old-disk.md) (superseded)
-- [A guest that ran on in a replaced store lost its later writes](bugs/disks/accept-lost-running-guests-writes.md) (superseded)
-- [Accepting a store for one VM booted another's superseded disk](bugs/disks/accepted-store-booted-superseded-disk.md) (partly superseded)
-- [An accepted store could stay behind the one that it replaced](bugs/disks/accepted-store-stayed-behind.md)
-- [A disk's read error was reported as a fault of the network](bugs/disks/bad-sector-blamed-on-network.md)
-- [A bare layer of 0.3.0 replaced a good disk](bugs/disks/bare-layer-replaced-disk.md)
-- [A store that hung, or had turned itself read-only, counted as healthy](bugs/disks/broken-store-called-healthy.md)
-- [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
-- [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md) (superseded)
-- [A host was not told that its census had ended](bugs/disks/census-end-kept-heir.md)
-- [A census refuses the snapshot of a guest that runs](bugs/disks/census-refuses-running-guests-snapshot.md)
-- [A census skipped a host that had never started](bugs/disks/census-skipped-unstarted-host.md)
-- [A guest that waited for a census was billed](bugs/disks/census-wait-billed.md)
-- [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
-- [One copied folder kept all stopped guests off after a restore](bugs/disks/copied-folder-held-census.md)
-- [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
-- [A copy from before the upgrade passed for a running guest's disk](bugs/disks/copy-from-before-upgrade-unseen.md) (superseded)
-- [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md) (superseded)
-- [Three kinds of copy from a guest's last boot passed for its disk](bugs/disks/copy-of-same-boot-unseen.md) (superseded)
-- [A file that was copied over a running guest's disk went unnoticed](bugs/disks/copy-over-running-disk-unseen.md) (superseded)
-- [A copy over the disk of a guest from before 0.4.0 goes unseen](bugs/disks/copy-over-upgraded-guest-boots.md) (superseded)
-- [A guest on a kept disk that ignored its button blocked its VM for good](bugs/disks/deaf-guest-blocked-its-vm.md)
-- [The trail said "deleted" of data that stayed](bugs/disks/deleted-snapshot-stayed.md)
-- [A deletion during a series' encryption was called damage](bugs/disks/deletion-held-encryption-up.md)
-- [A disk that was discarded before the backup held its VM](bugs/disks/discarded-disk-held-vm.md)
-- [A disk booted on another image than its own](bugs/disks/disk-booted-on-another-image.md) (superseded)
-- [Another tenant got a guest's disk and console](bugs/disks/disk-given-away.md) (superseded)
-- [Another tenant's unreadable manifest blocked `extract`](bugs/disks/extract-needed-every-manifest.md)
-- [A failed write-back paused even an idle guest for good](bugs/disks/failed-sync-paused-idle-guest.md)
-- [A finished order deleted a folder that was put back](bugs/disks/finished-order-deleted-disk.md) (superseded)
-- [With no watch, a copy of a guest's whole folder can go unseen (open)](bugs/disks/folder-copy-unseen-with-no-watch.md) (superseded)
-- [A revoked host can read a folder of snapshots](bugs/disks/folder-readable-by-revoked-host.md)
-- [One guest's trouble stopped the agent](bugs/disks/full-disk-stopped-agent.md)
-- [A store of 0.3.1 with no free block could not be adopted](bugs/disks/full-store-not-adopted.md)
-- [One 404 from a proxy made a sweep delete a snapshot's data](bugs/disks/gateway-404-lost-snapshot.md)
-- [Going back to a replaced store rolls back the host's other VMs](bugs/disks/going-back-rolls-back-neighbours.md) (superseded)
-- [After an ignored reboot, growing a disk succeeded and was not done](bugs/disks/grow-confirmed-but-not-done.md)
-- [A guest booted blank and showed as running](bugs/disks/guest-booted-blank.md) (superseded)
-- [A guest booted on half an image](bugs/disks/guest-booted-on-half-an-image.md) (superseded)
-- [A guest that had run was moved, and its disk deleted](bugs/disks/guest-moved-after-it-ran.md)
-- [A guest ran on a disk that had been replaced](bugs/disks/guest-ran-on-unlinked-disk.md) (superseded)
-- [A healthy guest was crashed for a copy that nobody made](bugs/disks/healthy-guest-crashed-as-copied.md) (superseded)
-- [A restore booted a discarded disk whose host had heard of the discard](bugs/disks/heard-discard-booted-old-disk.md)
-- [Calls that hung on a dead mount blocked a sound folder](bugs/disks/hung-mount-blocked-new-folder.md)
-- [A repository's folder that hung trapped the agent, and kept guests off](bugs/disks/hung-repository-trapped-agent.md)
-- [An agent could not be restarted while its store hung](bugs/disks/hung-store-trapped-agent.md)
-- [A redirect's URL reached a tenant, and unused images stayed](bugs/disks/image-url-and-pruning.md)
-- [Mounting `qemu/` late buried the guests that were made meanwhile](bugs/disks/late-mount-buries-new-guests.md) (superseded)
-- [After a late mount, a delete left the disk for ever](bugs/disks/late-mount-leaked-disk.md) (superseded)
-- [A bucket could store a tenant's data after it was reported deleted](bugs/disks/late-write-kept-deleted-data.md)
-- [A bucket stayed unusable after its retention was removed](bugs/disks/locked-trial-outlasted-lock.md)
-- [A running guest that lost its folder showed as crashed](bugs/disks/lost-folder-showed-crashed.md) (superseded)
-- [A bucket that had lost an object failed all of that VM's later snapshots](bugs/disks/lost-object-ended-snapshots.md)
-- [A pulse that the store lost condemned a sound disk](bugs/disks/lost-pulse-condemned-disk.md) (superseded)
-- [A lowered disk limit stalled the next snapshot](bugs/disks/lowered-limit-stalled-snapshot.md)
-- [A disk that was copied over a guest booted with no crash shown](bugs/disks/mixed-disk-booted-unseen.md) (superseded)
-- [A move put a guest on other bytes of its image](bugs/disks/move-swapped-image-bytes.md)
-- [An old copy of a store booted after its host's orderly shutdown](bugs/disks/old-copy-booted-after-shutdown.md)
-- [A bucket's outage put sound snapshots in doubt](bugs/disks/outage-put-snapshots-in-doubt.md)
-- [A store that filled during a snapshot stayed full](bugs/disks/paused-guest-pinned-scratch.md)
-- [After a power cut, the latest disk could count as an old copy](bugs/disks/power-cut-disk-counted-as-old.md)
-- [A power cut lost a new guest's base](bugs/disks/power-cut-lost-base.md)
-- [Copying a missing folder back booted a blank disk](bugs/disks/put-back-booted-blank.md) (superseded)
-- [Copying a missing folder back booted half a disk](bugs/disks/put-back-booted-half.md) (superseded)
-- [Copying one guest's folder back damaged other tenants' disks](bugs/disks/put-back-damaged-neighbours.md) (superseded)
-- [A store that was over its quota failed its guests' writes](bugs/disks/quota-failed-guests-writes.md)
-- [A read error showed the host's path](bugs/disks/read-error-showed-path.md)
-- [Work went to hosts that could not use the repository](bugs/disks/read-only-repository-passed.md)
-- [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
-- [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md) (superseded)
-- [A store that an accepted copy had replaced still booted](bugs/disks/replaced-store-booted-after-accept.md)
-- [A rescue image's download ignored a new URL](bugs/disks/rescue-image-ignored-new-url.md)
-- [After a restore, the advised import deleted the newest disk](bugs/disks/restore-advised-older-disk.md)
-- [A restore booted the disk from before an import](bugs/disks/restore-booted-disk-from-before-import.md)
-- [A restore booted the disk that a move had left behind](bugs/disks/restore-booted-old-disk.md)
-- [A restore brought a replaced store back, and an old disk booted](bugs/disks/restore-forgot-accepted-store.md)
-- [A restore forgot kept disks](bugs/disks/restore-forgot-kept-disks.md)
-- [After a restore, the advice hid that a later disk had an heir too](bugs/disks/restore-hid-later-disks-heir.md)
-- [A restore booted an old disk if the later one's host was absent](bugs/disks/restore-missed-disk-on-absent-host.md)
-- [A restore missed a later disk that was never attached](bugs/disks/restore-missed-unattached-disk.md)
-- [After a restore, the operator was told to import a stale disk](bugs/disks/restore-named-stale-successor.md)
-- [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
-- [Hosts held the bucket's key](bugs/disks/revoked-host-kept-bucket-key.md)
-- [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
-- [A snapshot did not wait for a restore's census](bugs/disks/snapshot-skips-census.md)
-- [One snapshot after another took a guest past its disk limit](bugs/disks/snapshots-passed-disk-limit.md)
-- [A store was accepted while a disk was being copied into the former one](bugs/disks/store-changed-under-copy.md)
-- [A tenant saw the bucket's address in an error](bugs/disks/tenant-saw-bucket-address.md)
-- [A stopped guest seemed to have lost its last count in an upgrade](bugs/disks/test-guest-counted-after-unmount.md)
-- [A guest's trim failed its snapshot, and could fill the store](bugs/disks/trim-failed-snapshot.md)
-- [A live move left a guest running on both hosts](bugs/disks/two-copies-ran-under-a-mount.md)
-- [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
-- [A restore held a VM for a copy that was never whole](bugs/disks/unfinished-move-held-vm.md)
-- [A guest whose file has lost both its names cannot be saved](bugs/disks/unlinked-guest-cannot-be-saved.md) (superseded)
-- [Two refusals misled about a disk that waits for its VM's start](bugs/disks/unmade-disk-misexplained.md)
-- [A restore held a VM for a disk that was never made](bugs/disks/unmade-heir-held-vm.md)
-- [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
-- [One unreadable manifest trapped every disk of its host](bugs/disks/unread-manifest-trapped-host.md)
-- [A guest from before the upgrade is not paused by a failed write](bugs/disks/upgraded-guest-loses-writes.md)
-- [An imported VHD lost its last sectors](bugs/disks/vhd-import-cut-disk.md)
-- [A finished restore or import was thrown away](bugs/disks/whole-disk-lost-its-base.md)
-
-## Bugs: filter
-
-- [Answers that a block or a quarantine stopped were counted as `no_flow`](bugs/filter/blocked-answers-miscounted.md)
-- [A blocked address's ICMP errors reached the VM](bugs/filter/blocked-router-sent-errors.md)
-- [Closing a network left a floating pool within it open](bugs/filter/closure-left-floating-pool-open.md)
-- [A connection outlived the detachment of its floating address](bugs/filter/connection-outlived-detach.md)
-- [A VM reached a controller at its `--listen` address, and other hosts at their second ones](bugs/filter/controller-behind-nat.md) (partly superseded)
-- [VMs reached an address that a controller had gained](bugs/filter/controllers-new-address-stayed-open.md)
-- [One tenant's floating addresses held up every revocation on their host](bugs/filter/detach-stalled-host.md)
-- [The kernel filter failed open](bugs/filter/filter-failed-open.md)
-- [A forged floating source matched the rules meant for that address](bugs/filter/forged-floating-source.md)
-- [One VM's fragments took its host dark](bugs/filter/fragments-darkened-host.md)
-- [A half-closed connection was not listed, and `owner` denied its port](bugs/filter/half-closed-connection-unlisted.md)
-- [Half datagrams left for the outside](bugs/filter/half-datagrams-left.md)
-- [Partial datagrams still left a host](bugs/filter/halves-still-leave.md)
-- [VMs reached a public address that another host had gained](bugs/filter/hosts-new-address-stayed-open.md)
-- [A piece that was too large left the rest of its datagram outside](bugs/filter/large-piece-split-datagram.md)
-- [Lost addresses stood in for those that a host had yet to report](bugs/filter/lost-addresses-hid-missing-pages.md)
-- [One lost fragment marked a VM as at its limit of connections](bugs/filter/lost-fragment-showed-flow-limit.md)
-- [An agent could not start once its pins were removed, nor repair a renamed gate](bugs/filter/lost-switch-and-renamed-gate.md)
-- [A pool or an opening uncovered a machine in a closed network](bugs/filter/machines-in-closed-networks.md)
-- [A host of over 4,095 tenants could never load a snapshot](bugs/filter/many-tenants.md)
-- [`window_full` refused the narrowing of a rule](bugs/filter/narrowing-refused.md)
-- [A VM reached ports that no rule allows, through its checksum offload](bugs/filter/offloaded-checksum-rewrites-port.md)
-- [A pool could hold a host's 65th address](bugs/filter/pool-beyond-a-full-report.md)
-- [A tenant was given a host's address](bugs/filter/pool-holds-a-machine.md) (partly superseded)
-- [Another qdisc, or a lack of descriptors, stopped the agent](bugs/filter/qdisc-and-descriptors-stopped-agent.md)
-- [A new VM's refusals counted the packets of its address's last holder](bugs/filter/refusals-passed-to-next-vm.md)
-- [Repairs and restarts waited for NAT sweeps and VMs' work](bugs/filter/repair-waited-for-vm-work.md)
-- [An agent's restart opened an address that its host had just lost](bugs/filter/restart-forgot-a-lost-address.md)
-- [A returning host closed its former address for a minute](bugs/filter/returning-host-closes-former-address.md)
-- [A router's short quote hid the path's MTU between floating addresses](bugs/filter/short-quote-of-a-wrapper.md)
-- [One VM's sweep of its host's network cost other tenants their packets](bugs/filter/sweep-filled-neighbour-table.md)
-- [A verdict's cost grew with the window](bugs/filter/verdict-cost.md)
-- [A long datagram never crossed a narrow path between floating addresses](bugs/filter/wrapper-forbade-fragments.md)
-
-## Bugs: guests
-
-- [The test's busy guest was moved after all](bugs/guests/busy-guest-moved-in-test.md)
-- [A shutdown that was called off ended as a crash after a live move](bugs/guests/called-off-shutdown-crashed-after-move.md)
-- [A guest that crashed during a move ended as `stopped`, with no cause](bugs/guests/crash-lost-in-move.md)
-- [The move of a VM that had crashed was called a failure](bugs/guests/crashed-vms-move-failed.md)
-- [A dead guest showed as running for ever](bugs/guests/dead-guest-shown-running.md)
-- [With most witnesses down, a dead host's VMs showed `running` for good](bugs/guests/dead-hosts-vms-shown-running.md) (superseded)
-- [A store that filled just before a handover corrupted the guest](bugs/guests/full-store-in-move-corrupted-guest.md)
-- [A store that hung kept its host from shutting down](bugs/guests/hung-store-blocked-shutdown.md)
-- [Two leads on live moves](bugs/guests/leads-on-live-moves.md)
-- [A live move had the agent kill a guest that wrote in large blocks](bugs/guests/live-move-killed-writing-guest.md)
-- [A live move after a failed cold one shut the guest down](bugs/guests/live-move-pressed-power-button.md)
-- [A host that had lost its store could not go into maintenance](bugs/guests/lost-store-failed-maintenance.md)
-- [A guest whose tap was deleted showed as running](bugs/guests/lost-tap-showed-running.md)
-- [`host maintenance` reported a host empty while a guest arrived on it](bugs/guests/maintenance-missed-arriving-guest.md)
-- [Maintenance missed a guest while its dead agent's lease lasted](bugs/guests/maintenance-missed-guest-in-lease.md)
-- [`host maintenance` reported a host empty while a guest ran on a kept disk](bugs/guests/maintenance-missed-guest-on-kept-disk.md)
-- [Maintenance misses a guest on a discarded disk](bugs/guests/maintenance-misses-discarded-guest.md)
-- [A move hid the crash of a VM that has no disk](bugs/guests/move-hid-a-namespace-vms-crash.md)
-- [A guest that panicked in a live move was let run on](bugs/guests/panic-in-move-shown-running.md)
-- [A reboot on a dead host answered only at its timeout](bugs/guests/reboot-on-dead-host-hangs.md)
-- [A drain waited in silence for a verdict from a disk that was unfit](bugs/guests/recall-waited-for-unfit-disk.md)
-- [A host whose pulls were refused never stopped its VMs](bugs/guests/refused-pull-never-stopped-vm.md)
-- [A relayed host never stops or deletes a VM](bugs/guests/relayed-host-ignores-vm-changes.md) (superseded)
-- [Repeating a resize that the guest had ignored succeeded](bugs/guests/repeated-resize-succeeded-undone.md)
-- [A repeated `tenant resume` succeeded while the VMs were off](bugs/guests/repeated-resumption-waited-for-nothing.md)
-- [On a host with over 512 VMs, a neighbour's reboots kept reports from arriving](bugs/guests/reports-starved-on-full-host.md)
-- [Old reports and old numbers passed for new](bugs/guests/reports-without-order.md)
-- [An agent that restarted without TCP never fetched its VMs](bugs/guests/restarted-agent-never-fetches-vms.md)
-- [A restore applied an old `--force` to a later boot](bugs/guests/restore-cut-power.md)
-- [After `resume-guests`, live moves failed because the host "is shutting down"](bugs/guests/resumed-host-could-not-be-drained.md)
-- [Sentences stood for states](bugs/guests/sentences-were-states.md)
-- [A source's QEMU aborted in a live move](bugs/guests/source-qemu-aborted-in-move.md)
-- [A start whose move failed booted on the host in maintenance](bugs/guests/start-landed-on-host-in-maintenance.md)
-- [A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it](bugs/guests/stop-confirmed-by-drain.md)
-- [After a restore undid a stop, the next stop cut the power at once](bugs/guests/stop-cut-power-at-once.md) (superseded)
-- [A host's shutdown misses a guest whose store is hidden](bugs/guests/stop-guests-misses-hidden-guest.md)
-- [A stop or a reboot waited in silence for a guest that had left for a dead host](bugs/guests/stop-waited-for-dead-target.md)
-- [A stop waited for the image's download](bugs/guests/stop-waited-for-download.md)
-- [Stopped and deleted VMs ran on](bugs/guests/stopped-vm-ran-on.md)
-- [A VM stayed `starting` if an earlier disk could not leave its place](bugs/guests/stuck-disk-left-vm-starting.md)
-- [Suspending or resuming a tenant could succeed before its VMs had obeyed](bugs/guests/suspension-answered-early.md)
-- [One failed read at an agent's restart cut a guest's power](bugs/guests/unread-record-cut-power.md)
-
-## Bugs: history
-
-- [`audit --vm` named no gap for a VM whose entries were all lost](bugs/history/audit-denied-vm-in-gap.md)
-- [`audit` left out what a change did](bugs/history/audit-hid-details.md)
-- [`audit` by a revoked token's name gets 503 behind large changes](bugs/history/audit-revoked-token-times-out.md) (superseded)
-- [The CLI's `--until` and `--at` left out a change at the time shown for it](bugs/history/cli-until-excludes-shown-time.md)
-- [`explain --at` ignored a block of a masqueraded caller](bugs/history/explain-at-missed-block.md)
-- [`explain --at` called a pending revocation in force](bugs/history/explain-at-missed-pending.md)
-- [`explain` and the console called a change in force too soon](bugs/history/explain-misses-rollout.md)
-- [`audit --follow` missed the deletion of a replaced VM](bugs/history/followed-name-passed-on.md)
-- [Damaged or deleted history goes unnoticed](bugs/history/history-damage-unseen.md)
-- [A wrong clock, or a flood, erases history](bugs/history/history-erased.md)
-- [A hung history disk stops the log's applier](bugs/history/hung-history-disk.md)
-- [A time with a comma stood for the start of its second](bugs/history/mail-time-lost-its-second.md)
-- [One tenant's flood made `owner` fail for another's address](bugs/history/neighbours-flood-failed-owner.md)
-- [A start destroys what follows damage in the open history file](bugs/history/open-history-file-cut-off.md)
-- [`owner` said that nobody had an address that was in use during a restore's review](bugs/history/owner-denied-during-review.md)
-- [`owner` left out a VM that still sent from a floating address](bugs/history/owner-missed-floating-sender.md)
-- [Answers for a past time are wrong](bugs/history/past-out-of-order.md)
-- [`controller remove` trusted history that nobody had read](bugs/history/remove-trusted-unread-history.md)
-- [Replacing the controllers loses the history](bugs/history/replacing-loses-history.md)
-- [A history that could not be asked was taken for copied](bugs/history/silent-history-taken-for-copied.md)
-- [A clock set back by under a minute falsifies the past](bugs/history/small-clock-step.md)
-- [A later snapshot broke questions about a VM's past](bugs/history/snapshot-broke-questions-about-the-past.md)
-- [`status` passed before a new controller had any history](bugs/history/status-passed-before-history-was-copied.md)
-- [One controller's shortage of room ends in history lost on all](bugs/history/thinned-history-spreads.md)
-- [Thinning on a full disk lost whole files](bugs/history/thinning-lost-whole-files.md)
-- [The trail kept the password in an image's URL](bugs/history/trail-kept-image-password.md)
-- [A history file with a bad sector is never copied again](bugs/history/unreadable-history.md)
-- [A VM's trail did not say who had taken a snapshot of it](bugs/history/vm-trail-omitted-snapshots.md)
-
-## Bugs: leases
-
-- [A barrier was held past 5.5 s](bugs/leases/barrier-held-past-bound.md)
-- [A clone took its host's lease, and the mark never cleared](bugs/leases/clone-not-refused.md) (partly superseded)
-- [A dead rack freezes the witnesses and relays](bugs/leases/dead-neighbours.md)
-- [A slow host got new VMs a minute after it was drained](bugs/leases/drained-slow-host-reopened.md)
-- [A witness's fast clock ended another host's wait early](bugs/leases/fast-witness-clock.md)
-- [A fleet that was off while its controllers were replaced stayed dark](bugs/leases/fleet-that-was-off-stayed-dark.md)
-- [A follower declared another follower's host off](bugs/leases/follower-declared-anothers-host-off.md)
-- [Forgotten vouches lengthen a wait](bugs/leases/forgotten-vouches-lengthen-a-wait.md)
-- [A lagging host went dark as an outage began](bugs/leases/lease-ran-out-as-outage-began.md)
-- [Hosts lose their first leases as a large fleet joins](bugs/leases/leases-lost-as-fleet-joins.md)
-- [A host was fenced although a new witness could reach it](bugs/leases/new-witness-cannot-serve.md)
-- [No witnesses in a hold, after their restarts, or once a rack is lost](bugs/leases/panel-gaps.md)
-- [The causes of the simulation's rare failures](bugs/leases/rare-seeds.md)
-- [Witnesses that came back at new addresses hung every change](bugs/leases/renumbered-witnesses.md)
-- [Revoked witnesses stay lit if their names are enrolled again first](bugs/leases/replaced-witnesses-stay-lit.md)
-- [Copies of old requests get a sound host fenced](bugs/leases/replay-fences-sound-host.md)
-- [A controller that had just restarted declared a running host off](bugs/leases/restarted-controller-declared-off.md)
-- [Revoked witnesses vouch for each other for ever](bugs/leases/revoked-witnesses.md)
-- [An agent's restart darkens its host behind VM work](bugs/leases/slow-agent-restart.md)
-- [A slow host lost its lease where it should have shed a tenant](bugs/leases/slow-host-lost-its-lease.md)
-- [A change took 14.2 s when a third of the racks lost power](bugs/leases/third-of-racks-held-most-witnesses.md)
-- [A witness that once failed to save never tries again](bugs/leases/witness-never-saves-again.md)
-- [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md) (partly superseded)
-
-## Bugs: link
-
-- [Hosts never find a restored or replaced controller](bugs/link/controllers-never-found.md)
-- [A replica that is cut off from hosts keeps its racks too long](bugs/link/cut-off-replica-keeps-racks.md)
-- [One dead TCP connection keeps a host dark for minutes](bugs/link/dead-connection.md)
-- [A rule that expires kept hosts out of a barrier](bugs/link/expiring-rule-narrowed-scope.md)
-- [A VM was `running` while its peers dropped its packets](bugs/link/first-join-wakes-no-peer.md)
-- [A grant was confirmed while a slow host denied its tenant](bugs/link/grant-confirmed-while-host-loads.md)
-- [A host whose clock is two years behind cannot pull](bugs/link/host-clock-years-off.md)
-- [A host that was off while all controllers were replaced never came back](bugs/link/host-stranded-by-new-controllers.md)
-- [With no fault, a change was half a second late](bugs/link/late-with-no-fault.md)
-- [A grant waited for a load that had lost packets](bugs/link/load-lost-packets.md) (superseded)
-- [One tenant's large change darkens a relayed host](bugs/link/neighbour-darkens-relayed-host.md) (superseded)
-- [New tenants' snapshots got a bystander shed](bugs/link/new-tenants-loads-shed-bystander.md)
-- [A run of commands hid changes of the directory](bugs/link/run-hid-directory-changes.md)
-- [A shed tenant's load never ended](bugs/link/shed-load-never-ended.md)
-- [One slow controller gave hosts expired certificates](bugs/link/slow-controller-expired-certificates.md)
-- [A list of blocks could not be sent at 512 kbit/s](bugs/link/slow-uplink-failed-block-list.md)
-- [A large change could not be sent over a slow link](bugs/link/slow-uplink.md)
-- [A slow snapshot was never the last](bugs/link/snapshot-never-the-last.md) (superseded)
-- [A neighbour's reboot darkened a host that must fetch](bugs/link/user-data-darkened-host.md)
-
-## Bugs: log
-
-- [An abandoned `declare-gone` removes a healthy voter later](bugs/log/abandoned-declare-gone.md)
-- [A block outlasted its end by its whole life](bugs/log/block-outlasted-its-end.md)
-- [A block's ttl counted from before its commit](bugs/log/block-ttl-counted-before-commit.md)
-- [Checked answers failed on slow disks](bugs/log/checked-answers-fail-on-slow-disks.md)
-- [A copy of an altered state outvoted the sound controller](bugs/log/copy-outvoted-sound-controller.md)
-- [A kill as a snapshot is noted destroys the data at the start after next](bugs/log/crash-while-noting-snapshot.md)
-- [A follower whose state differed answered until it halted](bugs/log/differing-follower-answered.md)
-- [A leader that differs halts the cluster](bugs/log/differing-leader-halts-cluster.md)
-- [A replica whose records differed never halted](bugs/log/differing-replica-never-halted.md)
-- [An election came nine seconds after the last fault](bugs/log/election-long-after-a-cut.md)
-- [An election waits for the writes that are under way](bugs/log/election-waits-for-writes.md)
-- [A lone voter that loses `data/` founds an empty cluster](bugs/log/emptied-lone-voter.md)
-- [A failed rewrite lost the history's entries](bugs/log/failed-rewrite-lost-history.md)
-- [After one failed sync, a reboot lost all later changes](bugs/log/failed-sync-loses-later-log.md)
-- [A new controller adopts another cluster's history](bugs/log/foreign-history-adopted.md)
-- [A full disk is reported as a corrupt log](bugs/log/full-disk-called-corrupt.md)
-- [A halted controller kept a false history](bugs/log/halted-controller-kept-false-history.md)
-- [An import after a move in one change panicked the applier](bugs/log/import-after-move-panicked.md)
-- [Large changes depose the leader on slow links](bugs/log/large-change-deposes-leader.md)
-- [The lead went round voters whose disks were equally slow](bugs/log/lead-passed-round-slow-disks.md)
-- [One bad bit in a padding count makes a start erase the rest of the log](bugs/log/log-padding-bit.md)
-- [One bad bit makes a replica drop a committed change](bugs/log/log-record-type.md)
-- [A lone controller never found that its memory had changed](bugs/log/lone-controller-missed-altered-memory.md)
-- [A saved state lacked hosts' maintenances and former keys](bugs/log/maintenance-not-saved.md)
-- [A mended controller was said to differ](bugs/log/mended-controller-said-to-differ.md)
-- [The newest folder stops as an old copy](bugs/log/newest-folder-stops-as-old-copy.md)
-- [A controller on an old disk confirms what no host applies](bugs/log/old-disk.md)
-- [A disk that was once full stopped its controller much later](bugs/log/once-full-disk-stopped-controller.md)
-- [A change is late when the only follower dies](bugs/log/only-follower-dies.md)
-- [`controller remove` takes a voter that the quorum needs](bugs/log/remove-leaves-no-quorum.md)
-- [A removed host was still named, and that crashed every controller](bugs/log/removed-host-still-named.md)
-- [The library's purger deleted a log that was being reopened](bugs/log/reopened-log-was-purged.md)
-- [A replay without a quorum showed nothing](bugs/log/replay-without-quorum-showed-nothing.md)
-- [Every controller panics as it becomes leader](bugs/log/restart-panics.md)
-- [A restarted voter waited for disks that had been slow](bugs/log/restarted-voter-waited-for-old-disks.md)
-- [A rule's ttl counts from before its commit](bugs/log/rule-ttl-counts-before-commit.md)
-- [A controller's replacement that took over 100 s was a script's loop](bugs/log/slow-replacement-was-a-script.md)
-- [Slow voters elect nobody](bugs/log/slow-voters-elect-nobody.md)
-- [A snapshot kept a record that memory had altered](bugs/log/snapshot-kept-altered-record.md)
-- [A stalled log reader stops a leader, or darkens a host](bugs/log/stalled-log.md)
-
-## Bugs: names
-
-- [A group that was asked for too early stayed absent](bugs/names/awaited-group-denied.md)
-- [A name that had changed hands failed in an outage](bugs/names/changed-name-failed-in-outage.md)
-- [After a load, a deleted VM's name gave SERVFAIL in an outage](bugs/names/deleted-name-failed-after-load.md)
-- [A deleted VM's name gave SERVFAIL in an outage](bugs/names/deleted-name-failed-in-outage.md)
-- [An emptied group's name gave `SERVFAIL` through an outage](bugs/names/emptied-group-failed-in-outage.md)
-- [An empty group's name did not follow the groups beneath it](bugs/names/empty-parent-group-was-stale.md)
-- [A dot within a label put a name in a delegated zone](bugs/names/escaped-dot-went-upstream.md)
-- [The forwarder altered or lost valid messages](bugs/names/forwarder-rewrote-answers.md)
-- [A group's name gave members whose removal was confirmed](bugs/names/group-name-kept-removed-member.md)
-- [Groups' names failed under the documented rate](bugs/names/group-names-failed-under-limit.md)
-- [One tenant's large answers used up its neighbours' queries](bugs/names/large-answers-starved-neighbours.md)
-- [A late answer could have a live name denied](bugs/names/late-answer-denied-live-name.md)
-- [One lost query moved a host to its fallback resolver for good](bugs/names/lost-query-demoted-resolver.md)
-- [A killed agent, or a shed, forgot names in use](bugs/names/names-in-use-were-forgotten.md)
-- [The operator's names failed beyond 50 new ones a second](bugs/names/operators-names-hit-question-limit.md)
-- [In an outage, each lookup of an operator's name took seconds](bugs/names/outage-stalled-operators-names.md)
-- [Names that exist got NXDOMAIN](bugs/names/refused-name-said-not-to-exist.md)
-- [A renamed name gave its former VM](bugs/names/renamed-name-gave-old-vm.md)
-- [A replaced group's name failed in a later outage](bugs/names/replaced-group-not-asked-again.md)
-- [A name got NXDOMAIN during an atomic replacement](bugs/names/replaced-vms-name-was-absent.md)
-- [A call to ask again was taken for an answer](bugs/names/retry-taken-for-an-answer.md)
-- [An operator's name failed in an outage once a VM was named beneath its zone](bugs/names/stem-name-failed-in-outage.md)
-- [One VM's queries by TCP used up its host's ports](bugs/names/tcp-queries-used-up-ports.md)
-- [A whole tenant's quarantine left its VMs in their groups' names](bugs/names/tenant-quarantine-changed-no-name.md)
-- [In an outage, a VM's dotted name went to the operator's resolver](bugs/names/vms-name-went-upstream.md)
-
-## Bugs: nat
-
-- [An address that changed its purpose skipped its rest](bugs/nat/address-changed-purpose-unrested.md)
-- [One tenant's answers went to another](bugs/nat/answers-went-to-another-tenant.md) (superseded)
-- [A host whose uplink is a bridge dropped every masqueraded answer](bugs/nat/bridged-uplink-lost-answers.md) (superseded)
-- [A busy VM keeps its tenant's other VM from a server](bugs/nat/busy-vm-locks-sibling-out.md) (superseded)
-- [A busy VM's streams went to another tenant](bugs/nat/busy-vms-streams-go-to-another-tenant.md) (superseded)
-- [Copying the sets of flows held up an agent's start and stop](bugs/nat/copy-of-sets-held-up-agent.md) (superseded)
-- [Dead connections kept their ports for five days](bugs/nat/dead-connections-kept-ports.md) (superseded)
-- [A deleted VM's streams went to another tenant](bugs/nat/deleted-vms-streams.md) (superseded)
-- [Denied fragments push out those of a VM's answers](bugs/nat/denied-fragments-evict-answers.md) (superseded)
-- [Five tenants' DNS left their neighbours few ports, or none](bugs/nat/dns-starves-neighbours.md) (superseded)
-- [A floating VM's long answers never reached a masqueraded caller](bugs/nat/floating-answer-came-in-pieces.md)
-- [A flush while the agent was away let private addresses out](bugs/nat/flush-let-private-address-out.md) (superseded)
-- [A port changed tenants while its peer still sent fragments](bugs/nat/fragments-did-not-keep-port.md)
-- [The host's own ICMP errors missed masqueraded flows](bugs/nat/host-errors-missed-flows.md) (superseded)
-- [A socket that the host binds to a VM's port takes its answers](bugs/nat/hosts-new-socket-takes-answers.md) (superseded)
-- [The host's pings took a VM's replies](bugs/nat/hosts-ping-took-replies.md) (superseded)
-- [Two large answers that reached a masqueraded VM at once were lost](bugs/nat/large-answers-at-once-were-lost.md) (superseded)
-- [Smaller faults of masquerading](bugs/nat/masquerading-leftovers.md) (superseded)
-- [Masquerading lost flows that were allowed](bugs/nat/nat-lost-allowed-flows.md) (superseded)
-- [One tenant's fragmented sends cost another its fragmented answers](bugs/nat/neighbours-fragments-evicted-notes.md) (superseded)
-- [A new address on the uplink reset connections](bugs/nat/new-address-reset-connections.md) (superseded)
-- [Tenants that came to a host just after its reboot had no port](bugs/nat/newcomers-had-no-port-after-a-reboot.md)
-- [An address's next owner got the old VM's masqueraded flows](bugs/nat/next-owner-inherited-nat.md) (superseded)
-- [New flows were refused when two CPUs reused ports](bugs/nat/parallel-flows-refused.md) (superseded)
-- [A claim that had ended kept a VM from its tunnel](bugs/nat/passing-claim-kept-vms-tunnel.md) (superseded)
-- [A piece of one tenant's answer went to another](bugs/nat/piece-went-to-another-tenant.md) (superseded)
-- [A reused port met the server's TIME_WAIT](bugs/nat/port-reuse-met-time-wait.md) (superseded)
-- [A VM's packets left with its private address](bugs/nat/private-address-left-host.md) (superseded)
-- [The gate's programs wrote over each other's findings](bugs/nat/programs-shared-findings.md)
-- [A masqueraded answer whose fragments came out of order was lost](bugs/nat/reordered-answer-lost.md) (superseded)
-- [A restart handed the host's own tunnel to a VM](bugs/nat/restart-handed-tunnel-to-vm.md) (superseded)
-- [A restart ended a stream with no ports](bugs/nat/restart-lost-portless-stream.md) (superseded)
-- [A slow guest left its flows to its address's next owner](bugs/nat/slow-guest-left-nat.md) (superseded)
-- [Stray packets kept a new table learning for good](bugs/nat/stray-packets-kept-table-learning.md) (superseded)
-- [A flow's large datagrams leave from another uplink's address](bugs/nat/two-uplinks-split-a-flow.md) (superseded)
-- [The host's "unreachable" gave one tenant's packet to another](bugs/nat/unreachable-quoted-another-tenant.md) (superseded)
-- [One VM filled its host's table of flows, or took all its ports](bugs/nat/vm-filled-hosts-nat.md) (superseded)
-- [A VM that sent first got its host's tunnel](bugs/nat/vm-sent-first-got-hosts-tunnel.md) (superseded)
-- [A VM received what was meant for its host](bugs/nat/vm-shadowed-host-port.md) (superseded)
-- [A VM took a tunnel that its host only received](bugs/nat/vm-took-hosts-inbound-tunnel.md) (superseded)
-
-## Bugs: overload
-
-- [An outage's backlog, and controllers short of CPU, make revocations late](bugs/overload/backlog-and-short-cpu.md)
-- [Large changes of members are late or refused](bugs/overload/bulk-members-refused.md)
-- [One probe buried a slow controller under handshakes](bugs/overload/calls-buried-under-handshakes.md)
-- [A careless client killed a controller, and held up its neighbours](bugs/overload/careless-client.md)
-- [The client held blocks back with the grants](bugs/overload/client-held-back-blocks.md)
-- [One tenant's 429 held back another's writes](bugs/overload/client-hold-crossed-tenants.md)
-- [A drain of thousands of tenants got its hosts fenced](bugs/overload/drain-of-many-tenants-darkened-hosts.md)
-- [Each list of blocks was slower than the last](bugs/overload/each-block-list-slower.md)
-- [One tenant's expiries held a neighbour's block](bugs/overload/expiries-held-a-neighbours-block.md)
-- [Rules that ended together stalled all controllers](bugs/overload/expiry-stalled-controllers.md)
-- [One tenant's lists got a host on a slow link fenced](bugs/overload/feed-darkened-slow-host.md)
-- [A large revocation waited in line behind neighbours' policy files](bugs/overload/large-revocation-waited-in-line.md)
-- [A quiet tenant got 429 beside a busy one](bugs/overload/neighbour-causes-429.md)
-- [One tenant's large changes made another's revocations late](bugs/overload/neighbour-delays-revocation.md) (partly superseded)
-- [A controller that had been paused refused revocations](bugs/overload/paused-controller-refused-revocations.md)
-- [A small policy file took gigabytes, or minutes](bugs/overload/policy-file-cost.md)
-- [Several reads did far more than they paid for](bugs/overload/reads-did-unpaid-work.md)
-- [Refused grants by rule sets held back a client's blocks](bugs/overload/rule-set-grants-held-blocks.md)
-- [Rules with one end got a healthy host fenced](bugs/overload/shared-end-darkened-host.md)
-- [A slowed controller refused writes](bugs/overload/slow-controller-refuses.md)
-- [Small sets of blocks stalled all controllers](bugs/overload/small-block-sets-stalled-controllers.md)
-- [A tenant could be shed because its snapshot waited behind another's](bugs/overload/snapshot-waited-behind-anothers.md)
-- [A large tenant's deletion held up every revocation](bugs/overload/tenant-deleted-in-one-command.md)
-- [One tenant's edits darkened a host that was short of CPU](bugs/overload/tenant-swamps-slow-host.md) (partly superseded)
-- [A page of the trail left rule sets uncounted](bugs/overload/trail-page-left-sets-uncounted.md)
-- [Work that a request did not list was free](bugs/overload/unlisted-work-was-free.md)
-
-## Bugs: restore
-
-- [Two VMs held one address after a restore](bugs/restore/address-held-twice-after-restore.md)
-- [A backup does not name what was thinned](bugs/restore/backup-hides-thinning.md)
-- [`backup` replaces a link or a pipe](bugs/restore/backup-replaces-link.md)
-- [A backup succeeds and cannot be restored](bugs/restore/backup-unrestorable.md)
-- [A restore took an altered state without a word](bugs/restore/backup-was-not-checked.md)
-- [A cloned witness let a lease outlive a restore](bugs/restore/clone-outlived-restore.md)
-- [Hosts that were cut off before a restore never rejoined](bugs/restore/cut-off-hosts-never-rejoined.md)
-- [One damaged file of usage failed a whole restore](bugs/restore/damaged-usage-failed-restore.md)
-- [A detachment during a restore's rest left no entry in the trail](bugs/restore/detach-in-rest-left-no-record.md)
-- [During a restore's hold, `explain` and the trail called the backup in force](bugs/restore/explain-in-force-during-restore.md)
-- [After a restore, a move detached a floating address that needed no rest](bugs/restore/move-detached-with-no-rest.md)
-- [A backup of 0.4.0 let a floating address rest that had never moved](bugs/restore/old-backup-rested-unmoved-address.md)
-- [After an old backup was restored, every host's own address rested](bugs/restore/own-address-rested-after-restore.md)
-- [A restore that broke off cannot be run again](bugs/restore/restore-cannot-be-rerun.md)
-- [A restore's hold confirmed what the backup already satisfied](bugs/restore/restore-confirms-no-op.md)
-- [After a restore, `--at` answers for no earlier moment](bugs/restore/restore-ends-past-answers.md)
-- [After a restore, another tenant took a floating address that was in use](bugs/restore/restore-forgot-floating-rests.md)
-- [A restore forgot the NAT addresses that came after its backup](bugs/restore/restore-forgot-nat-addresses.md)
-- [After a restore, a stopped VM with no disk looked sound](bugs/restore/restore-hid-stopped-vms-loss.md)
-- [A change that was pending in a backup never shows when it was enforced](bugs/restore/restore-loses-enforced-time.md)
-- [After a restore, `status` says that hosts which hold leases have not joined](bugs/restore/restore-misnames-moved-witnesses.md)
-- [In a restore, VMs' packets reached the controller](bugs/restore/restore-opens-controller.md)
-- [`restore` refused a freshly formatted disk](bugs/restore/restore-refused-fresh-disk.md)
-- [A restore opened floating pools and resolvers that had been removed](bugs/restore/restore-reopened-pools.md)
-- [A restore gave a floating address back with no rest](bugs/restore/restore-returned-floating-address.md)
-- [A controller could be restored at a VM's address](bugs/restore/restored-inside-a-pool.md)
-- [A restore with `--resume-all` gave a floating address back with no rest](bugs/restore/resume-all-skipped-floating-rest.md)
-- [A restore's review erased the past of floating pools](bugs/restore/review-rewrote-past-of-pools.md)
-- [A restore's review ended the doubt about old tokens](bugs/restore/review-settled-old-tokens.md)
-- [After a restore, a running host was shown as off, and could be declared off](bugs/restore/running-host-shown-off.md)
-- [After a salvage, a disk booted that its live move had given up](bugs/restore/salvage-booted-given-up-disk.md)
-- [`salvage` writes uncommitted changes into the live history](bugs/restore/salvage-forges-history.md)
-- [`restore` dates a salvaged state by when `salvage` ran](bugs/restore/salvage-misdates-state.md)
-- [`salvage` does not notice that the log has lost its end](bugs/restore/salvage-misses-lost-end.md)
-- [`salvage` of a deposed leader replaces a newer backup](bugs/restore/salvage-prefers-deposed-leader.md)
-- [`salvage` silently stops at damage in an earlier segment](bugs/restore/salvage-stops-at-earlier-segment.md)
-- [After a second restore, a copied-over guest fails one more start](bugs/restore/second-restore-copy-crashes-twice.md)
-- [An address has two holders after a second restore, or an upgrade in the hold](bugs/restore/second-restore-doubles-address.md)
-- [A second restore ended a public pool's rest](bugs/restore/second-restore-ended-a-rest.md)
-- [A second restore took every floating address from its VM](bugs/restore/second-restore-rested-every-address.md)
-- [A host that cannot be called never finds new controllers](bugs/restore/uncalled-host-never-returns.md)
-- [A tenant took back an address with no rest after a restore](bugs/restore/unconfirmed-release-skipped-rest.md)
-- [After a restore, `vm unrescue` was confirmed while the rescue system ran on](bugs/restore/unrescue-did-nothing.md)
-- [VMs reached a controller that was restored at a new address](bugs/restore/vms-reached-restored-controller.md)
-- [After a salvage, `wait` confirms a change that the restore undid](bugs/restore/wait-confirms-undone-after-salvage.md)
-
-## Bugs: status
-
-- [The console's forms refused what its pages showed](bugs/status/console-forms.md)
-- [The console showed old data as new](bugs/status/console-showed-old-health.md)
-- [`declare-off` blamed the quorum just after an election](bugs/status/declare-off-blamed-the-quorum.md)
-- [A follower raised alerts about a healthy fleet](bugs/status/false-alerts.md)
-- [A sound controller 180 ms away "cannot be reached"](bugs/status/far-controller-unreachable.md)
-- [`status` is healthy while a pull hangs](bugs/status/hung-pull-shown-healthy.md) (superseded)
-- [A restart reset the age of a stuck rollout](bugs/status/restart-reset-rollouts-age.md)
-- [A cut-off controller shows its status to a revoked token](bugs/status/revoked-token-reads-status.md)
-- [`status` and `/readyz` assumed health](bugs/status/status-assumed-health.md)
-- [One lost SYN makes `status` name a cut](bugs/status/status-fails-on-one-lost-syn.md)
-- [`status` missed a stuck voter](bugs/status/status-missed-stuck-voter.md)
-- [The leader's `status` misses a cut between two followers](bugs/status/status-misses-cut-between-followers.md)
-- [`status` named nobody for a tenant's deletion that waited](bugs/status/status-named-no-deleted-tenant.md)
-- [With no quorum, `status` timed out for a distant operator](bugs/status/status-times-out-from-afar.md)
-- [A controller that is catching up shows healthy hosts with no lease](bugs/status/wiped-controller-shows-no-lease.md)
-- [A frozen leader fired `PalisadeRolloutStuck` as it woke](bugs/status/woken-leader-fired-alert.md)
-
-## Bugs: terraform
-
-- [Each set of blocks waited out an outage in turn](bugs/terraform/blocks-waited-out-outage-in-turn.md)
-- [An interrupted change of owner left blocks that no state had](bugs/terraform/changed-owner-stranded-blocks.md)
-- [Terraform said nothing of a guest that had ignored its resize](bugs/terraform/ignored-resize-unmentioned.md)
-- [Blocks were handed to a resource that had taken them already](bugs/terraform/lost-answer-stranded-blocks.md)
-- [Sets of blocks that fitted the quota could not be merged](bugs/terraform/merged-blocks-never-applied.md)
-- [A resource that changed its owner was handed no blocks](bugs/terraform/new-owner-got-no-handover.md)
-- [A replaced VM was left behind after a failed successor](bugs/terraform/old-vm-outlived-failed-successor.md)
-- [A replaced VM was left behind for a VM that was not its successor](bugs/terraform/old-vm-stayed-for-unrelated-one.md)
-- [A block that its giver only shortened was not handed over](bugs/terraform/shortened-block-not-handed-over.md)
-- [A label with a space around its key showed drift for ever](bugs/terraform/spaced-label-drifted.md)
-- [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
-- [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
-- [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
-- [A deposed resource reset its successor's limits](bugs/terraform/terraform-deposed-limits-reset.md)
-- [A destroy's plan showed rules as going that would stay](bugs/terraform/terraform-destroy-showed-others-rules.md)
-- [A saved plan took an address from a VM that it had not shown](bugs/terraform/terraform-detached-unplanned.md)
-- [After a killed apply, Terraform revoked nothing](bugs/terraform/terraform-disowned-rules.md) (superseded)
-- [A replacement deleted the old disk before its successor had started](bugs/terraform/terraform-failed-successor.md)
-- [Terraform said "destroyed" once an unanswered create's key was forgotten](bugs/terraform/terraform-forgotten-create.md)
-- [An import of blocks was emptied by their old resource](bugs/terraform/terraform-import-lifted-blocks.md)
-- [An import shared its former owner's mark](bugs/terraform/terraform-import-shared-mark.md) (superseded)
-- [One Ctrl-C orphaned VMs and addresses](bugs/terraform/terraform-interrupt-orphans.md)
-- [After one Ctrl-C, a destroy released another's address](bugs/terraform/terraform-interrupted-take.md)
-- [With no refresh, an interrupted apply's membership stayed](bugs/terraform/terraform-kept-membership.md)
-- [An unanswered grant took effect after its destroy](bugs/terraform/terraform-late-grant.md)
-- [A snapshot's unanswered delete landed later](bugs/terraform/terraform-late-snapshot-delete.md)
-- [An interrupted update arrived late, and undid a revocation](bugs/terraform/terraform-late-update.md)
-- [Terraform lifted a block that no plan had shown](bugs/terraform/terraform-lifted-unplanned-blocks.md)
-- [A limited token's run orphaned an unanswered floating address](bugs/terraform/terraform-limited-token-orphan.md)
-- [A VM lost its Terraform limits](bugs/terraform/terraform-limits-lost.md)
-- [Limits stayed with a name's former VM](bugs/terraform/terraform-limits-on-former-vm.md)
-- [Rules of an old state could not be replaced create first](bugs/terraform/terraform-old-rules-taken-for-hand-made.md)
-- [Changing `by` lifted the other owner's blocks](bugs/terraform/terraform-owner-change-lifted-blocks.md)
-- [A change of owner took over the operator's copy of a block](bugs/terraform/terraform-owner-change-merged-copies.md)
-- [An update gave a name another meaning than its plan had](bugs/terraform/terraform-plan-followed-a-name.md)
-- [A saved plan granted to the next holder of a name](bugs/terraform/terraform-plan-followed-a-new-name.md)
-- [Settling a lost replacement deleted the old VM](bugs/terraform/terraform-recall-deleted-old-vm.md)
-- [A renamed resource lifted blocks that the configuration still had](bugs/terraform/terraform-rename-lifted-blocks.md)
-- [Terraform left access open and said "No changes"](bugs/terraform/terraform-said-no-changes.md)
-- [With a provider alias, a reference by name stayed with the old object](bugs/terraform/terraform-second-provider-old-name.md)
-- [Terraform said nothing of a VM in quarantine](bugs/terraform/terraform-silent-on-quarantine.md)
-- [Terraform refused two plans with snapshots, for untrue reasons](bugs/terraform/terraform-snapshot-refusals.md)
-- [A stop during a suspension passed for done](bugs/terraform/terraform-stop-in-suspension.md)
-- [A disk was deleted for a successor that had never run](bugs/terraform/terraform-stopped-successor.md)
-- [Tainted rules with `create_before_destroy` could not revoke](bugs/terraform/terraform-tainted-rules-cannot-revoke.md) (superseded)
-- [Terraform destroyed or changed what was not its to change](bugs/terraform/terraform-took-what-was-not-its-own.md)
-- [Access outlasted a Terraform rule's `until`](bugs/terraform/terraform-until-never-ended.md)
-- [A Terraform update of a label undid a revocation](bugs/terraform/terraform-update-undid-revocation.md)
-- [A plan's warning missed leaks](bugs/terraform/terraform-warning-missed-leaks.md)
-- [A successful Terraform apply wiped groups' rules](bugs/terraform/terraform-wiped-rules.md) (superseded)
-- [A block was not handed to a resource that had it only for a time](bugs/terraform/timed-copy-hid-heir.md)
-- [A block's timed twin hid that its permanent line had gone](bugs/terraform/timed-twin-hid-drift.md)
-- [A limit that an interrupted update had added stayed](bugs/terraform/unanswered-limit-stayed.md)
-
-## Bugs: tests
-
-- [The bench's tests failed on a busy machine](bugs/tests/bench-failed-when-busy.md)
-- [The checks excused late changes](bugs/tests/checks-excused-lateness.md)
-- [Tests of copies that resume had 600 ms to do so](bugs/tests/copies-had-little-patience.md)
-- [One test left the bench's later drivers collecting garbage](bugs/tests/drivers-collected-garbage.md)
-- [Timers that were due from the start crashed the race detector](bugs/tests/due-timers-crashed-race-detector.md)
-- [A limit on file sizes failed `go test` itself](bugs/tests/file-limit-failed-test-log.md)
-- [Tests of disks' streams, and of the largest list, ran out of time in CI](bugs/tests/handshakes-timed-out-beside-floods.md)
-- [Limits were loosened after failures](bugs/tests/limits-loosened.md)
-- [The test of a lost SYN raced the clock](bugs/tests/lost-syn-raced-the-clock.md)
-- [Nothing checked most of the manual's examples](bugs/tests/manuals-examples-never-ran.md)
-- [A mutant of names was no longer caught](bugs/tests/mutant-of-names-survived.md)
-- [The mutant that books a batch twice survived](bugs/tests/mutant-of-usage-survived.md)
-- [Mutants of the preview survived its property test](bugs/tests/mutants-of-previews-survived.md)
-- [CI ran none of the known issues' scripts](bugs/tests/no-known-issues-script-ran.md)
-- [A test of the trail retried for ever](bugs/tests/page-test-retried-for-ever.md)
-- [No test rolled a patch release through a cluster](bugs/tests/patches-rolled-untested.md)
-- [The bench excused stalls that the product caused](bugs/tests/products-stall-was-excused.md)
-- [The provider's tests used up their floating pool](bugs/tests/providers-tests-used-up-their-pool.md)
-- [The rolling upgrade's test compared the machine's free room](bugs/tests/rolling-test-compared-free-room.md)
-- [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)
-- [Two checks of the simulation missed a part of what hosts did](bugs/tests/simulation-missed-what-hosts-said.md)
-- [The simulation of live moves relied on given-up disks booting](bugs/tests/simulation-relied-on-given-up-disks-booting.md)
-- [The simulation took an agent's word for its fences, and excused early sheds](bugs/tests/simulation-took-agents-word.md)
-- [The simulation took a late report for one from before a restore](bugs/tests/start-rests-on-backups-report.md)
-- [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
-- [Fixes had left some tests narrower than before](bugs/tests/tests-narrowed-by-fixes.md)
-- [The test of the upgrade from 0.2.3 timed the tests beside it](bugs/tests/upgrade-gap-timed-neighbours.md)
-- [A test of the upgrade took the old release's log for the new one's](bugs/tests/upgrade-wait-read-old-log.md)
-- [A controller in a test took over 10 s to open its folder](bugs/tests/write-back-stalled-clusters.md)
-
-## Bugs: upgrades
-
-- [A refused grant of 0.4.0 passed the checks in three more ways](bugs/upgrades/altered-state-accepted.md)
-- [The upgrade's check passed a host that would take no new VM](bugs/upgrades/check-missed-direct-io.md)
-- [One damaged history halted sound controllers at the upgrade](bugs/upgrades/damaged-history-halted-upgrade.md)
-- [An agent that is upgraded before the controllers deletes no disk](bugs/upgrades/early-agent-keeps-disks.md) (superseded)
-- [A restart and a later flush reset connections from 0.3.0](bugs/upgrades/flush-reset-upgraded-connections.md) (superseded)
-- [A retried `tenant delete` was confirmed early in a half-upgraded cluster](bugs/upgrades/half-upgraded-confirms-tenant-delete.md) (superseded)
-- [The host's connections killed VMs' older ones](bugs/upgrades/host-reset-upgraded-connections.md) (superseded)
-- [A restore during the upgrade deleted a guest's disk](bugs/upgrades/old-order-deleted-new-disk.md) (superseded)
-- [A VM that reboots in the upgrade's takeover loses answers for seconds](bugs/upgrades/reboot-in-takeover-loses-answers.md) (superseded)
-- [A reboot waited for the whole takeover](bugs/upgrades/reboot-waited-for-takeover.md) (superseded)
-- [A refused grant that 0.4.0 had replayed passed the upgrade's check](bugs/upgrades/refused-grant-survived-upgrade.md)
-- [The manual's remedy for altered folders could leave no quorum](bugs/upgrades/remedy-left-no-quorum.md)
-- [The upgrade refused a folder whose state was sound](bugs/upgrades/sound-folder-refused.md)
-- [Histories of different lengths halted controllers at the upgrade](bugs/upgrades/uneven-histories-halted-upgrade.md)
-- [A kept folder of 0.3.0 is not taken back](bugs/upgrades/unlabelled-folder-stays-kept.md) (superseded)
-- [The upgrade brought back a rule whose removal was confirmed](bugs/upgrades/upgrade-brought-revoked-rule-back.md)
-- [The upgrade gave one tenant's answers to another](bugs/upgrades/upgrade-crossed-tenants-flows.md) (superseded)
-- [The upgrade from 0.4.0 deleted tokens that had not expired](bugs/upgrades/upgrade-deleted-live-tokens.md)
-- [The upgrade drops some SYNs of new connections](bugs/upgrades/upgrade-drops-new-connections.md) (superseded)
-- [After the upgrade, a VM got answers meant for its host's containers](bugs/upgrades/upgrade-gave-containers-answers-to-vm.md) (superseded)
-- [The upgrade handed the host's own connections to a VM](bugs/upgrades/upgrade-gave-hosts-connection-to-vm.md) (superseded)
-- [A neighbour's new connections ended old ones during the upgrade](bugs/upgrades/upgrade-lets-neighbour-end-connections.md) (superseded)
-- [The upgrade lost UDP flows that opened during it](bugs/upgrades/upgrade-lost-datagrams.md) (superseded)
-- [In the upgrade, an address's next owner got the old VM's masqueraded flows](bugs/upgrades/upgrade-next-owner-inherited-nat.md) (superseded)
-- [Across the upgrade, a retry was refused as another request](bugs/upgrades/upgrade-refused-retry.md) (superseded)
-- [An upgrade from 0.4.0 would have replayed the log without its maintenances](bugs/upgrades/upgrade-replayed-without-maintenance.md)
-- [Connections that opened during the upgrade were reset](bugs/upgrades/upgrade-reset-new-connections.md) (superseded)
-- [The upgrade brought a discarded disk back](bugs/upgrades/upgrade-revived-disk.md) (superseded)
-
-## Bugs: usage
-
-- [A backup left damaged usage out, and said nothing](bugs/usage/backup-silently-lacked-usage.md)
-- [Daily reports lost or doubled an hour where clocks change at midnight](bugs/usage/days-did-not-tile.md)
-- [VMs on dead hosts were billed if most witnesses died too](bugs/usage/dead-hosts-were-billed.md)
-- [Clocks that were fast for a while misdate usage](bugs/usage/fast-clocks-misdate-usage.md)
-- [A change of leader lost seconds of usage](bugs/usage/gap-at-a-change-of-leader.md)
-- [A VM whose start was held up was billed](bugs/usage/guest-that-was-off-was-billed.md)
-- [A step of a host's clock billed a stopped VM](bugs/usage/host-clock-misdated-runs.md)
-- [A guest that ignored a resize was billed for its new size](bugs/usage/ignored-resize-was-billed.md)
-- [`--to 'Jan 9'` left that day out](bugs/usage/last-day-left-out.md)
-- [A host that came back with an old folder lost bytes, and nothing said so](bugs/usage/lost-file-left-bytes-unmarked.md)
-- [A power cut loses the bytes since the last save](bugs/usage/power-cut-loses-last-bytes.md)
-- [`controller remove` took the only sound copy of some usage](bugs/usage/removal-took-last-sound-copy.md)
-- [Draining and removing a host lost its last bytes, unmarked](bugs/usage/removed-host-lost-bytes.md)
-- [An agent's restart in a review lost later VMs' hours, with no mark](bugs/usage/restart-in-review-lost-disk-hours.md)
-- [An agent that restarted in a review recorded no hours](bugs/usage/restarted-agent-lost-review-hours.md)
-- [VMs that came to a host after the backup lost the review's hours](bugs/usage/review-lost-hours-of-later-vms.md)
-- [Running VMs got no hours during a restore's review](bugs/usage/review-was-not-billed.md)
-- [`controller salvage` renamed damaged files of usage](bugs/usage/salvage-renamed-files.md)
-- [`status` did not wait for a new controller's copy of usage](bugs/usage/status-missed-uncopied-usage.md)
+After adding a page, run `journal/index.sh` to update both indexes.

@@ -1,5 +1,7 @@
 # Keeping history
 
+*How the history chose what to thin is superseded by [its sweeps](history-sweeps.md).*
+
 In 0.2.3 each tenant's latest writes were lines of text in the state machine. They took its memory and its snapshots, said too little to
 answer for the past, and 24,000 calls that changed nothing pushed them all out. The aim was 90 days, exact effects, and answers within a second, off the hot path.
 

@@ -1,5 +1,7 @@
 # The lease
 
+*The 5% rule is superseded by [patience only for hosts that show life](patience.md).*
+
 ## The problem
 
 A barrier must end even if a host never answers, and that host must by then have stopped passing packets. It cannot be told to.

@@ -1,5 +1,7 @@
 # The scheduler under faults and floods
 
+*What this page says of the window, of a tenant's part and of holds is superseded by [the applier's line](line.md).*
+
 This follows [the scheduler](scheduler.md). [docs/design/admission.md](../../docs/design/admission.md) has the result.
 
 ## The problem

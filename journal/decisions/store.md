@@ -1,5 +1,7 @@
 # The store
 
+*The times under "Elections" are superseded by [What a controller's stop or loss costs](handover.md).*
+
 ## The problem
 
 Every change, floor, fence and join is a commit, and every lease renewal is a linearizable read. A confirmation takes up to three commits, so a commit
