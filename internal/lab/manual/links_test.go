@@ -40,6 +40,47 @@ func TestEveryLinkLeadsToAFileAndAHeading(t *testing.T) {
 	}
 }
 
+// The packages ship docs/ and the changelog, side by side as they are here, and no other page.
+func TestNoLinkLeavesThePackagedManual(t *testing.T) {
+	repository := os.DirFS("../../..")
+	for _, page := range append(pagesOfTheManual(t, repository), "CHANGELOG.md") {
+		for _, target := range linkedFiles(t, repository, page) {
+			if !strings.HasPrefix(target, "docs/") && target != "CHANGELOG.md" {
+				t.Errorf("%s links to %s, which is not packaged with it: name that file without a link", page, target)
+			}
+		}
+	}
+}
+
+func TestTheIndexListsEveryPage(t *testing.T) {
+	const index = "docs/README.md"
+	repository := os.DirFS("../../..")
+	listed := linkedFiles(t, repository, index)
+	for _, page := range pagesOfTheManual(t, repository) {
+		if page != index && !slices.Contains(listed, page) {
+			t.Errorf("%s does not list %s", index, page)
+		}
+	}
+}
+
+func pagesOfTheManual(t *testing.T, repository fs.FS) []string {
+	top, _ := fs.Glob(repository, "docs/*.md")
+	inFolders, _ := fs.Glob(repository, "docs/*/*.md")
+	if len(top) == 0 || len(inFolders) == 0 {
+		t.Fatal("the manual has no pages")
+	}
+	return append(top, inFolders...)
+}
+
+func linkedFiles(t *testing.T, repository fs.FS, page string) (files []string) {
+	for _, link := range localLink.FindAllStringSubmatch(prose(t, repository, page), -1) {
+		if link[1] != "" {
+			files = append(files, path.Join(path.Dir(page), link[1]))
+		}
+	}
+	return files
+}
+
 func prose(t *testing.T, repository fs.FS, page string) string {
 	text, err := fs.ReadFile(repository, page)
 	if err != nil {
