@@ -1,0 +1,12 @@
+# Zones and spread groups: details
+
+These points are too fine for [the manual's page](../../docs/tenants/zones.md).
+
+A zone exists while a machine names it. Hosts can be in 64 zones, and only those can be chosen for a VM. A zone's name is stored in lower case. Racks of one name in two zones are two racks.
+`status`, the lists and the console show zones, and the metrics `palisade_zone_…` count each one's hosts, leases, VMs, voters and witnesses.
+
+The witnesses spread themselves, and move when a zone is added or comes back.
+
+If a VM's constraints would no longer hold, this is refused:
+
+A new zone for its host, also by enrolling the host again
