@@ -44,7 +44,7 @@ If the restore is interrupted or finds damage, the VM keeps the old one. The hos
 
 You cannot delete a snapshot while a restore or a new VM still waits for its data.
 
-Each VM comes back on another host with its addresses and groups, and with a disk made of its newest sound snapshot, whether that was scheduled or taken by hand. **It goes on without what it wrote after that.**
+In a recovery, each VM comes back on another host with its addresses and groups, and with a disk made of its newest sound snapshot, whether that was scheduled or taken by hand. **It goes on without what it wrote after that.**
 The command prints the time to which each VM goes back, and `vm show` and the trail repeat it.
 
 The snapshot turns out to be damaged. The command fails and says so, and the recovery goes on from the one before. Snapshots that are only in doubt are tried, since every byte is checked.
@@ -58,7 +58,7 @@ Nor does a VM that is stopped or in rescue, or one whose host has not been back 
 
 ## Export and import
 
-The VM must be stopped. If it is started meanwhile, the export fails, so that a file always shows one instant. It also fails if the disk is deleted, reset or moved away. An export needs no room on the host.
+For an export, the VM must be stopped. If it is started meanwhile, the export fails, so that a file always shows one instant. It also fails if the disk is deleted, reset or moved away. An export needs no room on the host.
 
 With `--idempotency-key`, a repeat of an import that has been applied gets the same answer, and does not overwrite what the guest has written since. With a key, the whole file is uploaded before any answer, even a refusal.
 
@@ -75,7 +75,7 @@ An import never guesses an image. It refuses a layer from 0.3.1 or later if you 
 
 Nothing marks a layer of 0.3.0 or earlier, and a whole disk can be the very same bytes: an uncompressed qcow2 file with holes, as `qemu-img` writes it. Such a file is refused if it lacks its first sector, or has the size and first sector of one of the host's images, and holes for nearly all else of it.
 
-The kept disk stays until you delete it or its VM. It holds its room on its host, and counts against the tenant's quota. It may take the tenant past that quota, which then refuses further such imports.
+A disk that an import has replaced and kept stays until you delete it or its VM. It holds its room on its host, and counts against the tenant's quota. It may take the tenant past that quota, which then refuses further such imports.
 
 ## Transfers
 

@@ -4,7 +4,7 @@ These points are too fine for [the manual's page](../../docs/tenants/blocks.md).
 
 ## Lists that cover a tenant's own VMs
 
-Single addresses and `0.0.0.0/0` need no such flag, and nor does a part of a pool that you block by itself.
+Single addresses and `0.0.0.0/0` need no `--cover-own-vms`, and nor does a part of a pool that you block by itself.
 
 ## How files and arguments are read
 

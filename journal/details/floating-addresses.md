@@ -25,6 +25,6 @@ and go within two seconds of the lease's end, even if the agent is dead. The dev
 
 ## After a restore
 
-It leaves its VM as the host rejoins, and returns to it by itself, unless the tenant has detached it meanwhile. Until then, `floating list` and the API's `returns_to` name that VM. The tenant's trail shows each of these steps.
+An address that must rest leaves its VM as the host rejoins, and returns to it by itself, unless the tenant has detached it meanwhile. Until then, `floating list` and the API's `returns_to` name that VM. The tenant's trail shows each of these steps.
 
 If the backup is of 0.4.0, a host's floating addresses also rest if it has gained one since. If one of them was attached before 0.3.1, they rest if any VM has left that host.

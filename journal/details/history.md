@@ -17,7 +17,7 @@ Dates can go back if [the cluster's date](../../docs/operators/time.md#the-date)
 
 ## How much is kept
 
-A 30-minute run in which 29% of the changes created or deleted a VM had the same average. So a region with 5,000 changes and 1,000 replaced VMs a second takes 930 GB a week.
+A change takes about 220 bytes. A 30-minute run in which 29% of the changes created or deleted a VM had the same average. So a region with 5,000 changes and 1,000 replaced VMs a second takes 930 GB a week.
 
 Once the history is full, making room costs each controller [about 30 µs of CPU a change](../decisions/history-sweeps.md), and about four times as much writing as the new entries.
 
@@ -27,7 +27,7 @@ Once the history is full, making room costs each controller [about 30 µs of CPU
 
 ## Copies and damage
 
-Once it has room again, it also copies what it dropped for lack of room.
+Once a controller has room again, it also copies what it dropped for lack of room.
 Damage shows only when a file is read, so a controller reads all its own files before it removes a running controller. With much history, `controller remove` may ask you to run it again.
 
 A damaged index is usually rebuilt. A file with a damaged entry is renamed to `*.damaged`, and its versions are a gap. Of the newest file, a start keeps whatever precedes the damage, if the disk has room to copy the rest aside. Nothing reads or deletes `*.damaged` files.
@@ -38,9 +38,7 @@ or if it is a salvage with changes that may not have been committed.
 
 ## History from earlier releases
 
-Of the addresses of hosts and controllers:
-
-Release 0.3.0 did not record those addresses, and an answer that depends on them then says so.
+Release 0.3.0 did not record the addresses of hosts and controllers, and an answer that depends on them then says so.
 
 Entries from before release 0.4.0 have no values.
 

@@ -17,13 +17,13 @@ A name in use follows its holders, even if it passed on just as the outage began
 
 ## Forwarding
 
-Their answers reach the VM unchanged. It passes a query on only if the VM could send that query there itself, by the same protocol, or has [a rule for the name](../../docs/tenants/dns-rules.md).
+The upstream resolvers' answers reach the VM unchanged. The host passes a query on only if the VM could send that query there itself, by the same protocol, or has [a rule for the name](../../docs/tenants/dns-rules.md).
 
 A block, a quarantine or a revocation stops the query, and any answer that is on its way.
 
 The resolvers are always tried in their order, for 2 s each. After one has left a VM's query unanswered, that VM waits only 250 ms for it, until it answers or 30 s have passed.
 
-Hosts then pass on `corp.internal` and every name beneath it, as they do other names, and need no controller for that.
+Once it is delegated, hosts pass on `corp.internal` and every name beneath it, as they do other names, and need no controller for that.
 Such a name gives `NXDOMAIN` only if the first resolver that the VM may call says so.
 
 No VM can be given a name in a delegated zone, such as `corp` or `db.corp`. A name that a VM has there already stays its tenant's, and is not passed on for that tenant, even once the VM is gone.

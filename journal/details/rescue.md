@@ -19,10 +19,10 @@ These points are too fine for [the manual's page](../../docs/tenants/rescue.md).
 
 ## Rescue
 
-It then boots a new *rescue disk* over the image, also if the VM was stopped.
+Once the guest is off, `vm rescue` boots a new *rescue disk* over the image, also if the VM was stopped.
 The rescue system has the VM's address, groups and SSH keys, and any keys that you add. It does not get the VM's user data, which might set its disks up anew. `--user-data` gives it its own, such as a password for the console.
 
-Until then every start and reboot is of the rescue disk, and an image that does not boot leaves the guest in its firmware. To try another image, run `vm rescue` again, which replaces the rescue disk.
+Until `vm unrescue`, every start and reboot is of the rescue disk, and an image that does not boot leaves the guest in its firmware. To try another image, run `vm rescue` again, which replaces the rescue disk.
 `vm unrescue` deletes the rescue disk and restarts the VM. A VM that is stopped, or has powered itself off, stays off.
 
 The VM's own disk is therefore plugged in only when the rescue system asks for its address by DHCP. `vm show` says so while it waits.

@@ -9,9 +9,9 @@ Its groups have a rule set called `policy-…`, and those with `members` also ha
 
 The policy takes over, watches and deletes its lists as it does its groups.
 
-An update is one change. It is refused if someone has changed the list since the plan, so a saved plan never puts back an entry that was revoked meanwhile.
+An update of an address list is one change. It is refused if someone has changed the list since the plan, so a saved plan never puts back an entry that was revoked meanwhile.
 
-An update is one change, also if it moves a block to `operator_blocks`, which the tenant cannot lift and which takes an operator's token.
+An update of a blocklist is one change, also if it moves a block to `operator_blocks`, which the tenant cannot lift and which takes an operator's token.
 
 A rule or a block may end with [`until` and a time](../../docs/tenants/blocks.md#expiry). Once that has passed by the controllers' clocks, Terraform does not report it as drift or create it again.
 
@@ -32,7 +32,7 @@ A rule or a block may end with [`until` and a time](../../docs/tenants/blocks.md
 
 ## Separate groups and rules
 
-A plan in which that can happen has a warning, which names such a flow and the resource to apply first. The warning judges rules, DNS names, memberships, address lists, blocks and floating addresses, so it also covers a policy beside a list of blocks, an address or a VM's own `groups`. It judges a stopped VM as one that runs.
+A plan in which packets that both configurations deny can pass between two resources has a warning, which names such a flow and the resource to apply first. The warning judges rules, DNS names, memberships, address lists, blocks and floating addresses, so it also covers a policy beside a list of blocks, an address or a VM's own `groups`. It judges a stopped VM as one that runs.
 It assumes the worst of a rule that is not known yet, and of the order, since a provider is not told of `depends_on` or `create_before_destroy`. It may also come before a resource that allows the flow for good is planned.
 
 The destroy of a tainted resource is judged too. Terraform does not say which resources are tainted, so the provider counts any that Terraform loads and does not plan within 2 s. Such a plan takes that much longer.
@@ -76,7 +76,7 @@ Each later run names the retired VMs, unless neither its configuration nor its s
 
 While a VM has `protect = true`, any plan that would destroy or replace it fails, even after its resource is taken out. Lift that in an apply of its own.
 
-It is never replaced, so a plan that gives it another `name` or VM fails. Its VM may be renamed. To take another, add a resource. Remove its `vm` to keep it when the VM goes.
+A `palisade_snapshot` is never replaced, so a plan that gives it another `name` or VM fails. Its VM may be renamed. To take another, add a resource. Remove its `vm` to keep it when the VM goes.
 
 ## Changes that get no answer
 

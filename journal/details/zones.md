@@ -7,6 +7,4 @@ A zone exists while a machine names it. Hosts can be in 64 zones, and only those
 
 The witnesses spread themselves, and move when a zone is added or comes back.
 
-If a VM's constraints would no longer hold, this is refused:
-
-A new zone for its host, also by enrolling the host again
+A new zone for a host is refused if it would break a VM's constraint, also when it is given by enrolling the host again.
