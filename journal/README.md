@@ -173,7 +173,37 @@ Each says which part has been replaced, and links to its successor.
 
 These hold corner cases and mechanisms that are too fine for the manual.
 
+- [Address lists: details](details/address-lists.md)
+- [Details of admission](details/admission.md)
+- [Details of the architecture](details/architecture.md)
+- [Details of the audit](details/audit.md)
+- [Snapshots, recovery, export and import: details](details/backups.md)
+- [Blocks and expiry: details](details/blocks.md)
+- [The web console: details](details/console.md)
+- [Details of disks](details/disks.md)
+- [Events: details](details/events.md)
+- [Floating addresses: details](details/floating-addresses.md)
+- [Flows and abuse reports: details](details/flows.md)
+- [Details of guests](details/guests.md)
+- [History: details](details/history.md)
+- [Details of the kernel filter](details/kernel-filter.md)
+- [Limits of bandwidth and disk: details](details/limits.md)
+- [Details of the link to hosts](details/link.md)
+- [Details of the log](details/log.md)
+- [Details of moves](details/moves.md)
+- [Names: details](details/names.md)
+- [Details of masquerading](details/nat.md)
+- [Details of the network around the VMs](details/network.md)
+- [Details of operations](details/operations.md)
+- [Quarantine and suspension: details](details/quarantine.md)
 - [Details of the API](details/reference.md)
+- [The serial console and rescue: details](details/rescue.md)
+- [Details of the snapshot repository](details/snapshots.md)
+- [Terraform: details](details/terraform.md)
+- [Details of time](details/time.md)
+- [Details of the upgrade](details/upgrade.md)
+- [Usage: details](details/usage.md)
+- [Zones and spread groups: details](details/zones.md)
 
 ## Measurements and audits
 

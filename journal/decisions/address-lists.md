@@ -36,7 +36,7 @@ Entries have no descriptions. They would be ten times the size of the list, in t
 
 ## What a swap costs
 
-The aim was that a swap of 10,000 entries is enforced within 250 ms and delays no neighbour. [The first half is met](../../docs/tenants/address-lists.md#how-long-a-swap-takes) on 3 and on 400 hosts. The second is not: a neighbour's median does not move, but its p99 comes near the swap's own time.
+The aim was that a swap of 10,000 entries is enforced within 250 ms and delays no neighbour. [The first half is met](../details/address-lists.md#how-long-a-swap-takes) on 3 and on 400 hosts. The second is not: a neighbour's median does not move, but its p99 comes near the swap's own time.
 [waits-at-hosts.md](waits-at-hosts.md) has what was done about it since. One cause was known from the code: an agent built an edit's trees beside other work only if it had pulled that edit, and one of 100 KB may come in a rack's shared pieces instead.
 With 4,000 hosts on the same machine the run was inconclusive, since the hosts could not keep time. Its swaps had a median of 364 ms, and the p99 of all changes went from 65 to 1,247 ms.
 

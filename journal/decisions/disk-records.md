@@ -9,7 +9,7 @@ Size was no resource. On a store of 90 MiB, one tenant's `dd` crashed another's 
 
 ## The decisions
 
-[The manual](../../docs/operators/disks.md#how-it-works) has the design. These are the choices behind it.
+[The details of disks](../details/disks.md) have the design. These are the choices behind it.
 
 **One record for each copy, and not one for each VM's data.** The first plan kept one id through moves, with a generation that rose at each. Two hosts then hold the same id during a move, and every report, order and stray needs a host and a generation beside it.
 With an id for each copy, "exactly one copy may boot" is just the VM's field, and reset, import and move are one mechanism. The price is that a move changes the disk's id.

@@ -8,7 +8,7 @@ import (
 
 // A disk is one copy of a VM's data, in one host's store. It never changes hosts, and its content is never replaced.
 // A reset, an import or a move makes another disk, and one command of the log then switches the VM to it.
-// So the only copy that may boot is the one that the VM's record names. docs/operators/disks.md has the whole design.
+// So the only copy that may boot is the one that the VM's record names. journal/details/disks.md has the whole design.
 
 // DiskState is what the log has decided about a disk. The numbers are stored and sent, and never change.
 type DiskState uint8

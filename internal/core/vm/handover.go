@@ -6,7 +6,7 @@ import (
 )
 
 // A live move hands a running guest over, with its disk. QEMU would let both copies run, and the log must not be needed while the guest
-// stands still. So the log allows the handover beforehand, and the source alone decides it. docs/operators/moves.md has the whole design.
+// stands still. So the log allows the handover beforehand, and the source alone decides it. journal/details/moves.md has the whole design.
 
 // Verdict is the source's decision on one handover. The source stores it before it tells anyone, and never changes it unasked.
 type Verdict struct {

@@ -12,7 +12,7 @@ import (
 )
 
 // A snapshot is a disk at one instant, as a tree of objects in the cluster's repository. The snapshots of a series share the
-// objects that have not changed between them. docs/operators/snapshots.md has the whole design.
+// objects that have not changed between them. journal/details/snapshots.md has the whole design.
 
 // Secret is text that no log or message may show.
 type Secret string
