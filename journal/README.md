@@ -34,6 +34,7 @@ Read these first. The rest of the design follows from them.
 - [The API and its client](decisions/api.md)
 - [What applying a change costs](decisions/apply-cost.md)
 - [What a token may do](decisions/authority.md)
+- [A backlog kept the log slow](decisions/backlog.md)
 - [The bench](decisions/bench.md)
 - [Blocks](decisions/blocks.md)
 - [Old data crosses a bridge](decisions/bridge.md)
@@ -242,5 +243,7 @@ These hold corner cases and mechanisms that are too fine for the manual.
 
 [The index of bugs](bugs/README.md) lists them by area. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 The testers, reviewers and auditors that the journal mentions were language models.
+
+[Six patches](unfinished/README.md) are built and not yet merged.
 
 After adding a page, run `journal/index.sh` to update both indexes.

@@ -71,6 +71,8 @@ TEXT
 [The index of bugs](bugs/README.md) lists them by area. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 The testers, reviewers and auditors that the journal mentions were language models.
 
+[Six patches](unfinished/README.md) are built and not yet merged.
+
 After adding a page, run `journal/index.sh` to update both indexes.
 TEXT
 } >README.md

@@ -198,4 +198,4 @@ The driver's files were lost as the machines were given back, so these figures a
 | The median change in the 15 s after its return | | 7.7 s | refused |
 
 **The backlog never drained.** While the zone was away, about 6,000 changes a second were answered and 7,000 offered. In all 27% were refused, where 0.4.0 refused 2.7% under the same load, with longer between its faults.
-At 55 s, as the two controllers came back, healthy hosts all over the fleet had no usable lease, and **dropped 16,294 allowed probes.** None was wrongly allowed, and no change was lost.
+From 55 s the rebooted hosts counted as healthy, and those that had no lease yet **dropped 16,294 allowed probes.** [The causes](../decisions/backlog.md) were found later. None was wrongly allowed, and no change was lost.
