@@ -226,6 +226,9 @@ func withGuest(t *testing.T, failing *atomic.Bool, pairs ...string) (*workspace,
 			defer answer.Body.Close()
 			id := `"id":"` + string(old) + `",`
 			body := strings.NewReplacer(append([]string{id, id + `"image":"old",`}, pairs...)...).Replace(string(must(io.ReadAll(answer.Body))))
+			if failing.Load() && r.Method == http.MethodPost && strings.Contains(body, `"address":`) { // a create that is done at once would have no wait
+				body = strings.ReplaceAll(body, `"stage":"`+string(client.Enforced), `"stage":"`+string(client.Committed))
+			}
 			if failing.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/changes/") {
 				answer.StatusCode, body = http.StatusConflict, `{"code":"vm_failed","message":"its image cannot be fetched"}`
 			}

@@ -61,3 +61,4 @@ The test of the large command runs on a virtual clock, and still fails with its 
 
 Under the race detector the kernel filter's tests take 1,940 s of CPU, `cmd/palisade` 830, the API 680, and no other package over 360. So the first have eight cores, and the longest start first.
 We did not run the mutants beside the clusters, which would save about five minutes. They write gigabytes, and a dependable verdict is worth more.
+The mutants' and Terraform's clusters keep the disk too. The bench gives no verdict in memory, and there a create was once done before its answer, so a test that fails its wait had no wait to fail. That test now always gets one.
