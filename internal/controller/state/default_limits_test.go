@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
@@ -41,4 +42,12 @@ func TestLimitsReachTheHostWithNoRestart(t *testing.T) {
 		f.refused(f.edits(limit(bad)), model.CodeInvalid)
 		f.refused(apply.Command{DefaultLimits: &bad}, model.CodeInvalid)
 	}
+}
+
+func TestLimitsReachTheTargetOfALiveMove(t *testing.T) {
+	f, _, to, _ := handoverFixture(t)
+	told := f.Assignment(to)
+	parts := f.change(change.Edit{LimitVM: &change.LimitVM{VM: model.VMRef{Name: "db"}, Limits: change.LimitsPatch{DiskIOPS: new(50)}}}).Amended
+	told.Amend(new(f.Amendment(to, slices.DeleteFunc(parts, func(part model.Amended) bool { return part.Host != to }))))
+	equal(t, "the limits that come with the disk", told.Disks[0].Limits, vm.Limits{DiskIOPS: 50}.Or(store.BuiltInLimits))
 }
