@@ -62,6 +62,9 @@ func (r *Room) Send(p *Passage) (reply bool, drop packet.Reason) {
 	if p.Peer.VM != 0 {
 		return r.answers(p, inbound)
 	}
+	if p.Policy.Table(r.Tenant).InRange(p.Peer.Addr) {
+		return false, packet.Unbound
+	}
 	// A NAT address may be answered. Any other packet to one fails its verdict.
 	fleet := &p.Policy.Fleet
 	if v := fleet.Bars(p.Peer.Addr, policy.Proto(p.Proto), p.DstPort); v != policy.Allow && !fleet.IsNAT(p.Peer.Addr) {

@@ -22,7 +22,7 @@ func (f Facts) Effect(ops []Op) Effect {
 			continue
 		}
 		if op.Kind != PutVM {
-			grants := op.Kind == AddRule && !f.shortens(op) || op.Kind == RemoveBlock || op.Kind == AddEntries || op.Kind == AddDomain || op.Kind == Renamed && !op.deletesGroup()
+			grants := op.Kind == AddRule && !f.shortens(op) || op.Kind == RemoveBlock || op.Kind == RemoveRange || op.Kind == AddEntries || op.Kind == AddDomain || op.Kind == Renamed && !op.deletesGroup()
 			e.Grants, e.Revokes = e.Grants || grants, e.Revokes || !grants
 			continue
 		}

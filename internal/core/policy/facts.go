@@ -24,6 +24,7 @@ const (
 	factBlock         // a rule: nothing
 	factList          // a list: its Networks
 	factDomain        // a domain: its digest
+	factRange         // an address and a length: nothing
 )
 
 // FactKey is room for the key of a fact.
@@ -118,6 +119,10 @@ func (f *Facts) Apply(g cow.Generation, op *Op) (changed bool) {
 		return f.put(g, key.group(factDomain, op.Group), append(room[:0], op.Digest[:]...))
 	case RemoveDomain:
 		return f.remove(g, key.group(factDomain, op.Group))
+	case AddRange:
+		return f.put(g, key.network(op.Rule.CIDR), nil)
+	case RemoveRange:
+		return f.remove(g, key.network(op.Rule.CIDR))
 	}
 	return false
 }
@@ -170,6 +175,9 @@ func (f Facts) Append(b []byte) []byte {
 			op.Kind, op.Entries = AddEntries, value
 		case factDomain:
 			op.Kind, op.Digest = AddDomain, domain.Digest(value)
+		case factRange:
+			b = AppendOp(b, new(RangeOp(AddRange, networkIn(key))))
+			continue
 		}
 		op.Group = groupIn(key)
 		b = AppendOp(b, &op)

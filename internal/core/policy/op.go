@@ -34,7 +34,10 @@ const (
 	// AddDomain and RemoveDomain say that Group stands for the pattern with Digest, from its first rule to its last.
 	AddDomain    OpKind = 15
 	RemoveDomain OpKind = 16
-	lastKind            = RemoveDomain
+	// AddRange and RemoveRange give the tenant the range in Rule.CIDR, and take it away. RangeOp makes them.
+	AddRange    OpKind = 17
+	RemoveRange OpKind = 18
+	lastKind           = RemoveRange
 )
 
 // Op is one edit of a tenant's facts.
@@ -141,7 +144,7 @@ func AppendOp(b []byte, op *Op) []byte {
 	case Renamed:
 		b = le.AppendUint32(le.AppendUint32(b, uint32(op.VM.Addr)), uint32(op.Group))
 		b = le.AppendUint64(b, uint64(op.VM.ID))
-	case AddBlock, RemoveBlock:
+	case AddBlock, RemoveBlock, AddRange, RemoveRange:
 		b = appendRule(b, &op.Rule)
 	case AddEntries, RemoveEntries:
 		b = append(le.AppendUint32(le.AppendUint32(b, uint32(op.Group)), uint32(op.Entries.Len())), op.Entries...)
@@ -196,7 +199,7 @@ func opSize(b []byte) int {
 		if len(b) >= n && b[ruleDirectionAt]&timedRule != 0 {
 			n += deadlineSize
 		}
-	case AddBlock, RemoveBlock:
+	case AddBlock, RemoveBlock, AddRange, RemoveRange:
 		n = blockSize
 	case ClearIngress:
 		n = clearSize
@@ -298,7 +301,7 @@ func (op *Op) decode(b []byte) {
 	case Renamed:
 		op.VM, op.Group = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}, id.Group(le.Uint32(b[4:]))
 		op.VM.ID = id.VM(le.Uint64(b[8:]))
-	case AddBlock, RemoveBlock:
+	case AddBlock, RemoveBlock, AddRange, RemoveRange:
 		op.Group, op.Rule = 0, decodeRule(b)
 	case AddEntries, RemoveEntries:
 		op.Group, op.Rule, op.Entries = id.Group(le.Uint32(b)), Rule{}, Networks(b[entriesSize-1:len(b):len(b)])

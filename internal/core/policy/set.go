@@ -137,7 +137,7 @@ func (s *Set) Tenants() []id.Tenant {
 	return slices.AppendSeq(make([]id.Tenant, 0, s.tables.Len()), s.tables.Keys)
 }
 
-// Judge is the verdict on a flow of one tenant. A pool address is never taken for the outside.
+// Judge is the verdict on a flow of one tenant. An address of a pool, or of one of its ranges, is never taken for the outside.
 func (s *Set) Judge(tenant id.Tenant, f Flow) Verdict {
 	v, _ := s.JudgeSince(0, tenant, f, MaxEffort)
 	return v
@@ -148,6 +148,9 @@ func (s *Set) JudgeSince(first id.Version, tenant id.Tenant, f Flow, limit int) 
 	t := s.tables.Get(tenant)
 	if t == nil {
 		return UnknownTenant, 0
+	}
+	if f.From.VM == 0 && t.InRange(f.From.Addr) || f.To.VM == 0 && f.Asked == nil && t.InRange(f.To.Addr) {
+		return Unbound, 0
 	}
 	if v := s.Fleet.Judge(f); v != Allow {
 		return v, 0

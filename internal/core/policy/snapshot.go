@@ -22,7 +22,7 @@ func (t *Table) ruleBytes() (size int) {
 	return size
 }
 
-// appendFacts encodes all rules, blocks, lists and domains, and the VMs at some addresses, which it sorts.
+// appendFacts encodes all rules, blocks, lists, domains and ranges, and the VMs at some addresses, which it sorts.
 func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
 	var later []versionedOp
 	groups := slices.Sorted(t.Groups())
@@ -58,6 +58,9 @@ func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
 		add(Span{To: to}, Op{Kind: AddBlock, Rule: block.Rule()}, Op{Kind: RemoveBlock, Rule: block.Rule()})
 	}
 	t.visitDomains(add)
+	for _, r := range t.ranges {
+		add(Span{To: r.to}, RangeOp(AddRange, r.Prefix), RangeOp(RemoveRange, r.Prefix))
+	}
 	for _, e := range t.listOps() {
 		if e.version == 0 {
 			b = AppendOp(b, &e.op)

@@ -16,6 +16,7 @@ type Table struct {
 	blocks      *blockList // nil for most tenants
 	entries     *entries   // likewise
 	domains     *domains   // likewise
+	ranges      []rangeLife
 	deadlines   Deadlines
 	vms         flat.Map[Addr, packedVM]
 	groups      flat.Map[id.Group, group]
@@ -37,7 +38,7 @@ func (t *Table) Floor() id.Version { return t.floor }
 
 // Empty reports whether no fact lives at any version of the window.
 func (t *Table) Empty() bool {
-	if t.Len() > 0 || t.hasEntries() || t.HasDomains() {
+	if t.Len() > 0 || t.hasEntries() || t.HasDomains() || len(t.ranges) > 0 {
 		return false
 	}
 	for range t.Blocks {
@@ -69,6 +70,8 @@ func (t *Table) Apply(v id.Version, op *Op) {
 		t.removeEntries(v, op.Group, op.Entries)
 	case AddDomain, RemoveDomain:
 		t.setDomain(v, op)
+	case AddRange, RemoveRange:
+		t.setRange(v, op)
 	}
 	t.deadlines.Follow(op)
 }
@@ -81,4 +84,5 @@ func (t *Table) Advance(floor id.Version) {
 	t.advanceBlocks()
 	t.advanceEntries()
 	t.advanceDomains()
+	t.advanceRanges()
 }

@@ -64,7 +64,7 @@ func (v Verdict) String() string {
 const MaxEffort = 1 << 19
 
 // Judge admits a flow only if every version of the window allows it. Otherwise the newest version that denies it says why.
-// It trusts the caller that an end with no VM lies outside the pools.
+// It trusts the caller that an end with no VM lies outside the pools and the ranges.
 func (t *Table) Judge(f Flow) Verdict {
 	v, _ := t.JudgeWithin(f, MaxEffort)
 	return v
@@ -79,12 +79,17 @@ func (t *Table) JudgeWithin(f Flow, limit int) (Verdict, int) { return t.JudgeSi
 // JudgeSince is JudgeWithin for a flow that the window's versions before first are known to allow.
 func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 	from, to := t.newest(f.From.Addr), t.newest(f.To.Addr)
+	// A host asks a resolver itself, so a range does not hide one. But a rule for that address is about the tenant's own VMs.
+	shadowed := f.Asked != nil && t.InRange(f.To.Addr)
+	if shadowed {
+		to = binding{}
+	}
 	fromVM, _ := t.steady(from)
 	toVM, _ := t.steady(to)
 	if fromVM != f.From.VM || toVM != f.To.VM || fromVM|toVM == 0 {
 		return Unbound, 0
 	}
-	s := sweep{Table: t, floor: max(t.floor, first), proto: f.Proto, port: f.Port, masqueraded: f.Masqueraded, limit: limit}
+	s := sweep{Table: t, floor: max(t.floor, first), proto: f.Proto, port: f.Port, masqueraded: f.Masqueraded || shadowed, limit: limit}
 	if s.blocked(&f) {
 		return Blocked, s.effort
 	}
@@ -99,7 +104,10 @@ func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 		}
 	}
 	if toVM == 0 {
-		to, ingress, listed = binding{}, 0, t.entriesOf(room[:0], f.To.Addr)
+		to, ingress = binding{}, 0
+		if !shadowed {
+			listed = t.entriesOf(room[:0], f.To.Addr)
+		}
 		s.naming, s.byName = f.Naming, t.domains != nil && (f.Answers != nil || f.Asked != nil)
 		s.toService = f.To.Addr == ServiceAddr
 	}

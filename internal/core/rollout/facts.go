@@ -41,6 +41,8 @@ type presence struct {
 type endedPresence struct {
 	version id.Version
 	presence
+	// ranged says that its address was in one of the tenant's ranges, and so returns to no pool.
+	ranged bool
 }
 
 // presences returns what an op ends and starts, given the form of a VM that it replaces. Either may be of no VM.
@@ -97,7 +99,7 @@ func (w *window) apply(op *policy.Op, ends *presence) {
 		r.turns.note(r.newest, op)
 	}
 	if !ends.empty() {
-		r.ended = append(r.ended, endedPresence{r.newest, *ends})
+		r.ended = append(r.ended, endedPresence{r.newest, *ends, !ends.onlyGroups && w.facts.MeetsRange(ends.vm.Addr.Network(32))})
 	}
 }
 
@@ -174,3 +176,16 @@ func (l *Ledger) Table(t id.Tenant) *policy.Table {
 
 // Image is that of Table. Unlike Table, it leaves no table in memory.
 func (l *Ledger) Image(t id.Tenant) policy.Image { return l.window(t).buildTable().Image() }
+
+// ClearsPoolAddress returns an address in a network that one of the tenant's VMs had from a pool, and that hosts have yet to clear, or else zero.
+// A range must wait for that: the address would never return to its pool if a VM of the range took it first.
+func (l *Ledger) ClearsPoolAddress(t id.Tenant, network policy.Prefix) policy.Addr {
+	if r := l.window(t).recent; r != nil {
+		for i := range r.ended {
+			if e := &r.ended[i]; !e.onlyGroups && !e.ranged && network.Contains(e.vm.Addr) {
+				return e.vm.Addr
+			}
+		}
+	}
+	return 0
+}

@@ -96,8 +96,8 @@ func (l *Ledger) concern(w *window, op *policy.Op, was *policy.VM) {
 	if l.scoper.all {
 		return
 	}
-	if op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock || op.Kind == policy.Renamed {
-		l.scoper.all = true // A block is of every VM, and any VM may use a name.
+	if op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock || op.Kind == policy.Renamed || op.EditsRange() {
+		l.scoper.all = true // A block or a range is of every VM, and any VM may use a name.
 		return
 	}
 	if op.EditsDomain() { // It comes and goes with rules, and means nothing without them.
@@ -167,7 +167,6 @@ func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
 
 // concernResponders adds the hosts of the VMs that an egress rule names.
 func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
-	overlaps := func(pool policy.Prefix) bool { return pool.Contains(r.CIDR.Addr) || r.CIDR.Contains(pool.Addr) }
 	switch {
 	case r.Peer != 0:
 		l.scoper.addGroup(w, r.Peer)
@@ -175,7 +174,7 @@ func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
 		if vm := w.facts.VM(r.CIDR.Addr); vm.ID != 0 {
 			l.concernHostsOf(&vm)
 		}
-	case slices.ContainsFunc(l.network.Pools, overlaps):
+	case slices.ContainsFunc(l.network.Pools, r.CIDR.Overlaps), w.facts.MeetsRange(r.CIDR):
 		l.scoper.all = true
 	}
 }

@@ -153,9 +153,13 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 	for seed := range uint64(20) {
 		f, l := &facts{Rand: rand.New(rand.NewPCG(seed, 0)), hosts: hosts, vms: map[policy.Addr]policy.VM{}}, NewLedger()
 		l.Next()
-		l.SetPools([]policy.Prefix{{Addr: firstAddr, Bits: 24}})
 		for h := range id.Host(hosts) {
 			l.AddHost(h+1, fmt.Sprint("rack", h))
+		}
+		if network := firstAddr.Network(24); seed%2 == 0 {
+			l.SetPools([]policy.Prefix{network})
+		} else {
+			l.Change(tenant, []policy.Op{policy.RangeOp(policy.AddRange, network)})
 		}
 		var before map[judgement]bool
 		for range 300 {

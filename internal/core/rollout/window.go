@@ -111,7 +111,7 @@ func (l *Ledger) hold(w *window, h *Host, delta int32) {
 	}
 }
 
-// Change makes a tenant's edits at the present version. Every host that they name must exist.
+// Change makes a tenant's edits at the present version. Every host that they name must exist, and the ops of ranges come last.
 func (l Writer) Change(t id.Tenant, ops []policy.Op) {
 	if len(ops) == 0 {
 		return
@@ -157,7 +157,7 @@ func (l *Ledger) open(t id.Tenant) {
 }
 
 // raise moves the floor over grants, and over revocations up to cleared.
-// It returns the addresses that this frees.
+// It returns the pools' addresses that this frees.
 func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
 	floor := w.floor
 	for i := w.reached(); i < len(w.pending) && !l.held; i++ {
@@ -170,7 +170,7 @@ func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
 	left := w.setFloor(floor)
 	for i := range left {
 		l.count(w, &left[i].presence, -1)
-		if a := left[i].vm.Addr; !left[i].onlyGroups && !w.bound(a) {
+		if a := left[i].vm.Addr; !left[i].onlyGroups && !left[i].ranged && !w.bound(a) {
 			freed = append(freed, a)
 		}
 	}

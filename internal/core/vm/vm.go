@@ -14,6 +14,8 @@ type Spec struct {
 	Name     string      `cbor:"4,keyasint,omitempty"`
 	CPUs     uint32      `cbor:"5,keyasint,omitempty"`
 	MemoryMB uint32      `cbor:"6,keyasint,omitempty"`
+	// Ranged says that Addr is in one of its tenant's own ranges, and so means nothing to its host or to other tenants.
+	Ranged bool `cbor:"1320,keyasint,omitempty"`
 	// Stopped says that the VM should be off, and keep its disk.
 	Stopped bool `cbor:"7,keyasint,omitempty"`
 	// MakesDisk says that its disk is to be made though it is Stopped. The host reports it as Stopped only once the log has that disk as ready.

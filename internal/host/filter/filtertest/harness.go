@@ -68,6 +68,11 @@ type Tamperer interface {
 	Tamper()
 }
 
+// Router is a Host that routes its VMs' addresses to itself, and so must be told of those that lie in ranges.
+type Router interface {
+	PlugRanged(tenant id.Tenant, vm id.VM, addr policy.Addr, deliver Deliver) Port
+}
+
 // Port is a VM's end of its connection to the filter.
 type Port interface {
 	// Send sends an IP packet as it is, of either version, as the VM would to its gateway.
@@ -228,6 +233,20 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"AnswersFollowALiveMove", answersFollowALiveMove},
 		{"AFullVMKeepsWhatItsRulesNeed", aFullVMKeepsWhatItsRulesNeed},
 		{"RandomNamesMeanTheirAnswers", randomNamesMeanTheirAnswers},
+
+		{"TwinsInARangeTalkOnlyWithinTheirTenants", twinsInARangeTalkOnlyWithinTheirTenants},
+		{"TwinsInARangeKeepTheirOwnAnswers", twinsInARangeKeepTheirOwnAnswers},
+		{"TwinsInARangeHaveTheirOwnFloatingAddresses", twinsInARangeHaveTheirOwnFloatingAddresses},
+		{"AFreeAddressOfARangeIsNotTheOutside", aFreeAddressOfARangeIsNotTheOutside},
+		{"ARangeCutsAtOnceAndEndsWithTheFloor", aRangeCutsAtOnceAndEndsWithTheFloor},
+		{"TheOutsideCannotUseARange", theOutsideCannotUseARange},
+		{"AHostStillReachesTheAddressesOfARange", aHostStillReachesTheAddressesOfARange},
+		{"ARangeOverAPoolTakesNothingFromItsHolders", aRangeOverAPoolTakesNothingFromItsHolders},
+		{"ARangeMayHoldHostsAndFloatingAddresses", aRangeMayHoldHostsAndFloatingAddresses},
+		{"ARangeHidesNoResolver", aRangeHidesNoResolver},
+		{"NoNameOrListOpensARange", noNameOrListOpensARange},
+		{"OneChangeGivesAnAddressOfARangeToAnotherVM", oneChangeGivesAnAddressOfARangeToAnotherVM},
+		{"TwinsInARangeSurviveALiveMove", twinsInARangeSurviveALiveMove},
 
 		{"NeighboursCallAFloatingAddressThroughALiveMove", neighboursCallAFloatingAddressThroughALiveMove},
 		{"AStaleRelayGainsNothing", aStaleRelayGainsNothing},

@@ -33,7 +33,7 @@ func (w *world) beginMove(g *guest, from, to *host) *move {
 	g.Second = to.id
 	w.enforce(g.tenant, g.in(g.Groups...))
 	w.must(to.StandBy(g.ID, true))
-	return &move{world: w, guest: g, from: from, to: to, oldPort: g.port, newPort: to.Plug(g.tenant, g.ID, g.Addr, w.receiver(g.ID))}
+	return &move{world: w, guest: g, from: from, to: to, oldPort: g.port, newPort: w.portFor(g, to)}
 }
 
 func (m *move) pause() {

@@ -74,6 +74,7 @@ type guest struct {
 	policy.VM
 	tenant id.Tenant
 	port   Port
+	ranged bool
 }
 
 // newWorld starts two hosts with empty tenants and a long lease.
@@ -243,18 +244,29 @@ func (w *world) restart(h *host) {
 
 // plug connects a new VM of which the policy knows nothing. A zero addr stands for an unused one.
 func (w *world) plug(tenant id.Tenant, h *host, addr policy.Addr, groups ...id.Group) *guest {
+	g := w.newGuest(tenant, addr, groups)
+	w.connect(g, h)
+	return g
+}
+
+func (w *world) newGuest(tenant id.Tenant, addr policy.Addr, groups []id.Group) *guest {
 	w.vms++
 	if addr == 0 {
 		addr = Pool.Addr + 0x100 + policy.Addr(w.vms)
 	}
 	// The ids differ only in their top byte, which a filter that kept 32 bits would lose.
-	g := &guest{tenant: tenant, VM: policy.VM{ID: id.VM(w.vms)<<32 | 0xdeadbeef, Addr: addr, Host: h.id, Groups: groups}}
-	w.connect(g, h)
-	return g
+	return &guest{tenant: tenant, VM: policy.VM{ID: id.VM(w.vms)<<32 | 0xdeadbeef, Addr: addr, Groups: groups}}
 }
 
 func (w *world) connect(g *guest, h *host) {
-	g.Host, g.port = h.id, h.Plug(g.tenant, g.ID, g.Addr, w.receiver(g.ID))
+	g.Host, g.port = h.id, w.portFor(g, h)
+}
+
+func (w *world) portFor(g *guest, h *host) Port {
+	if router, is := h.Host.(Router); is && g.ranged {
+		return router.PlugRanged(g.tenant, g.ID, g.Addr, w.receiver(g.ID))
+	}
+	return h.Plug(g.tenant, g.ID, g.Addr, w.receiver(g.ID))
 }
 
 // boot creates a VM and enforces it.

@@ -351,9 +351,17 @@ type testPort struct {
 var guestDevices atomic.Int64
 
 func (h *testHost) Plug(tenant id.Tenant, v id.VM, addr policy.Addr, deliver filtertest.Deliver) filtertest.Port {
+	return h.plugSpec(vm.Spec{ID: v, Tenant: tenant, Addr: addr}, deliver)
+}
+
+func (h *testHost) PlugRanged(tenant id.Tenant, v id.VM, addr policy.Addr, deliver filtertest.Deliver) filtertest.Port {
+	return h.plugSpec(vm.Spec{ID: v, Tenant: tenant, Addr: addr, Ranged: true}, deliver)
+}
+
+func (h *testHost) plugSpec(spec vm.Spec, deliver filtertest.Deliver) filtertest.Port {
 	h.Settle()
-	p, device := &testPort{host: h, vm: v}, fmt.Sprint("guest", guestDevices.Add(1))
-	must(h.t, driver.PlugVeth(h.Filter, vm.Spec{ID: v, Tenant: tenant, Addr: addr}, h.guests, device, func() error {
+	p, device := &testPort{host: h, vm: spec.ID}, fmt.Sprint("guest", guestDevices.Add(1))
+	must(h.t, driver.PlugVeth(h.Filter, spec, h.guests, device, func() error {
 		return h.guests.Do(func() (err error) {
 			p.tap, err = h.tap(device, deliver)
 			return err

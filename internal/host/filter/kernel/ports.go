@@ -65,6 +65,9 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 			return fmt.Errorf("finding the port %s: %w", device.PortName(spec.ID), err)
 		}
 		wanted, mtu := layout.Identity{Tenant: spec.Tenant, Addr: spec.Addr, Records: uint32(flow.RoomFor(spec.MemoryMB))}, f.instance.mtu()
+		if spec.Ranged {
+			wanted.Ranged = 1
+		}
 		if err := errors.Join(f.net.Fit(mtu), f.net.SetUpPort(link, wanted, mtu)); err != nil {
 			return err
 		}

@@ -113,7 +113,9 @@ func (f *Filter) routedAddrs() (addrs []policy.Addr) {
 		addrs = append(addrs, f.cfg.NAT.Addr)
 	}
 	for _, r := range f.instance.rooms.byVM {
-		addrs = append(addrs, r.Addr)
+		if r.Ranged == 0 { // The host may need its route to an address that a tenant has chosen.
+			addrs = append(addrs, r.Addr)
+		}
 	}
 	return addrs
 }

@@ -81,7 +81,7 @@ func (c *Core) relay(j *journey) packet.Reason {
 		table := c.set.Table(tenant)
 		for a := range table.Addrs() {
 			v, first, second := c.locate(table, a)
-			if second != c.cfg.Host || j.Dst != a && (j.Dst == 0 || j.Dst != table.Floating(a)) {
+			if second != c.cfg.Host || !isReachedAt(table, a, j.Dst) {
 				continue
 			}
 			j.tunnel, j.next = packet.Tunnel{Tenant: tenant, To: v, Relayed: true}, c.toHosts(first, 0)

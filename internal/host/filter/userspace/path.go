@@ -187,11 +187,16 @@ func (c *Core) fromOutside(j *journey) packet.Reason {
 
 // answersTo reports whether the outside reaches a port at an address.
 func (c *Core) answersTo(p *Port, a policy.Addr) bool {
-	return c.checkPlaced(p) == 0 && (p.room.VM.Addr == a || a != 0 && p.room.Floating(&c.set) == a)
+	return c.checkPlaced(p) == 0 && isReachedAt(c.set.Table(p.room.Tenant), p.room.VM.Addr, a)
+}
+
+// isReachedAt reports whether an address leads from the outside to the VM that has own.
+func isReachedAt(table *policy.Table, own, a policy.Addr) bool {
+	return a == own && !table.InRange(own) || a != 0 && table.Floating(own) == a
 }
 
 func (c *Core) fromOutsideTo(j *journey, p *Port) packet.Reason {
-	if j.Dst != p.room.VM.Addr {
+	if j.Dst == p.room.Floating(&c.set) {
 		j.Floating, j.Packet = j.Dst, j.WithDst(p.room.VM.Addr)
 	}
 	j.tunnel, j.back.uplink = packet.Tunnel{Tenant: p.room.Tenant, To: p.room.VM.VM}, c.cfg.Uplink != nil
@@ -219,6 +224,10 @@ func (c *Core) toVM(j *journey) packet.Reason {
 	}
 	if p.room.Tenant != j.tunnel.Tenant || p.room.VM.Addr != j.Dst || c.checkPlaced(p) != 0 {
 		return packet.Unbound
+	}
+	// A router's address may lie in a range, and its error passes only with a flow that has an end outside.
+	if j.tunnel.From == 0 && c.set.Table(p.room.Tenant).InRange(j.Src) && (j.IsFragment() || !j.IsICMPError()) {
+		return packet.Spoofed
 	}
 	j.Peer = policy.End{Addr: j.Src, VM: j.tunnel.From}
 	whole, r := p.room.GatherReceived(&j.Passage)

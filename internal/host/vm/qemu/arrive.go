@@ -168,7 +168,7 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 		return here, err
 	}
 	guest := a.spec.Source.Guest
-	spec := vm.Spec{ID: a.id, Tenant: a.spec.Tenant, Addr: guest.Addr, CPUs: guest.Size.CPUs, MemoryMB: guest.Size.MemoryMB, Limits: a.spec.Limits}
+	spec := vm.Spec{ID: a.id, Tenant: a.spec.Tenant, Addr: guest.Addr, Ranged: a.spec.Ranged, CPUs: guest.Size.CPUs, MemoryMB: guest.Size.MemoryMB, Limits: a.spec.Limits}
 	pid, err := a.launch(spec, a.staged, m, a.afresh(spec))
 	if err != nil {
 		return here, err

@@ -18,6 +18,7 @@ import (
 const (
 	portPrefix = "pvm"
 	aliasText  = "tenant %x address %x records %d"
+	rangedText = " ranged"
 )
 
 // PortName is the name of a VM's device in the switch.
@@ -31,12 +32,18 @@ func Identify(link netlink.Link) (i layout.Identity, isPort bool) {
 	if link.Type() == "veth" {
 		i.Veth = 1
 	}
+	if strings.HasSuffix(link.Attrs().Alias, rangedText) {
+		i.Ranged = 1
+	}
 	return i, err == nil && aliasErr == nil
 }
 
 // SetUpPort gives a VM's device its identity and its settings.
 func (s *Switch) SetUpPort(link netlink.Link, port layout.Identity, mtu int) error {
 	link.Attrs().Alias = fmt.Sprintf(aliasText, uint32(port.Tenant), uint32(port.Addr), port.Records)
+	if port.Ranged != 0 {
+		link.Attrs().Alias += rangedText
+	}
 	h := s.Inside
 	if err := errors.Join(h.LinkSetMTU(link, mtu), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, link.Attrs().Alias)); err != nil {
 		return fmt.Errorf("setting up the port %s: %w", link.Attrs().Name, err)

@@ -57,6 +57,7 @@ const (
 	EntriesKey    // by EntryShelf: a tree of the lists' entries, each of which has its list as its one group
 	EntryKindsKey // a fact: the EntryKind of every shelf that has had an entry
 	DomainKey     // by domain: a Domain
+	RangesKey     // a tree of the tenant's ranges, each from version zero
 )
 
 // The kinds of record in the fleet's store. All but the trees are facts.
@@ -64,7 +65,7 @@ const (
 	HeadKey          Key = (iota + 32) << 32 // the epoch and the head
 	SecretsKey                               // one, so that the fact is present, and then policy.Secrets
 	TenantKey                                // by tenant: its StoreRef, its floor, a checkpoint, and its kinds of block and of entry
-	LocalKey                                 // by address of a VM on this host: its tenant and, if that is a floating address, its own
+	LocalKey                                 // by pool or floating address of a VM on this host: its tenant and, if that is a floating address, its own
 	RouteKey                                 // by host: its tunnel's address and port, its NAT address and RestsFor
 	TunnelAddrKey                            // by address: how many routes have it, and how many masquerade as it
 	TunnelPortKey                            // by port: how many routes have it

@@ -28,7 +28,7 @@ type Identity struct {
 	Device  uint32
 	Records uint32 // that the VM is promised
 	Veth    uint32 // not zero if the device is one end of a pair
-	_       uint32
+	Ranged  uint32 // not zero if vm.Spec says so
 }
 
 type RoomHeader struct {

@@ -72,11 +72,18 @@ func (p *program) checkSecret() {
 func (p *program) arriveFromOutside() {
 	p.Set(&p.inbound, 1)
 	p.must(p.parse())
-	way := p.fact(layout.LocalKey, &p.ip.dst)
-	tenant, own := way[0], way[1]
-	p.If(eq(own, 0), func() { p.Set(own, &p.ip.dst) }, func() { p.Set(&p.floating, &p.ip.dst) })
-	p.Set(&p.port.Tenant, tenant)
+	own := p.Var(&p.ip.dst)
+	p.If(p.wasMasqueraded(), p.findAnswered, func() {
+		way := p.fact(layout.LocalKey, &p.ip.dst)
+		p.If(ne(way[1], 0), func() {
+			p.Set(own, way[1])
+			p.Set(&p.floating, &p.ip.dst)
+		})
+		p.Set(&p.port.Tenant, way[0])
+	})
 	p.must(p.openTenant())
+	// The way may be left from a VM that had the address from a pool.
+	p.If(all(eq(&p.floating, 0), not(p.wasMasqueraded())), func() { p.ReturnIf(p.inRange(own), packet.Unbound) })
 	p.bind(&p.to, own)
 	p.setOutside(&p.from, &p.ip.src)
 	p.If(ne(&p.relayed, 0), p.checkRelay, func() { p.returnToRelay(own) })
@@ -87,6 +94,7 @@ func (p *program) arriveFromOutside() {
 	})
 	p.must(p.reachNeighbour())
 	p.ReturnIf(p.inBlocks(layout.PoolsKey, &p.ip.src), packet.Spoofed)
+	p.If(either(p.isFragment(), not(p.isICMPError())), func() { p.ReturnIf(p.inRange(&p.ip.src), packet.Spoofed) })
 	p.If(all(eq(&p.floating, 0), not(p.wasMasqueraded())), func() { p.ReturnIf(p.inBlocks(layout.FloatingPoolsKey, &p.ip.src), packet.Spoofed) })
 	p.Return(0)
 }

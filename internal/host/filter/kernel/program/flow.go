@@ -71,10 +71,10 @@ func (p *program) denial() *uint64 {
 	f, reason := &p.flow, p.Var(0)
 	p.Set(&f.masqueraded, 0)
 	p.If(eq(&f.from.vm, 0), func() {
-		p.Set(reason, p.bars(&f.from.addr, 0, 0))
+		p.Set(reason, p.barsToTenant(&f.from.addr, 0, 0))
 		p.If(all(eq(reason, packet.Reserved), ne(&p.floating, 0)), func() { p.Set(reason, p.barsUnlessMasqueraded()) })
 	})
-	p.If(eq(&f.to.vm, 0), func() { p.Set(reason, p.bars(&f.to.addr, &f.proto, &f.service)) })
+	p.If(eq(&f.to.vm, 0), func() { p.Set(reason, p.barsToTenant(&f.to.addr, &f.proto, &f.service)) })
 	p.If(all(eq(reason, 0), ne(shr(&f.control, layout.StampShift), &p.stamp)), func() { p.Set(reason, p.judgeWithinShare()) })
 	return reason
 }

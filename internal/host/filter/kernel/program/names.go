@@ -135,7 +135,10 @@ func (p *program) judgeQuery() *uint64 {
 		p.Set(&f.proto, &q.Proto)
 		p.Set(&f.service, policy.DNSPort)
 		p.Set(&f.control, 0)
-		p.Return(p.denial())
+		p.must(p.bars(&f.to.addr, &f.proto, &f.service))
+		p.Set(&f.masqueraded, 0)
+		p.If(p.inRange(&f.to.addr), func() { p.Set(&f.masqueraded, 1) }) // No rule for a network or a list is then about the resolver.
+		p.Return(p.judgeWithinShare())
 	})
 }
 

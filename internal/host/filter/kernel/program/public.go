@@ -13,8 +13,11 @@ import (
 
 // barsEvenAnswers is the first step of flow.Room.Send.
 func (p *program) barsEvenAnswers() *uint64 {
-	reason := p.bars(&p.to.addr, &p.ip.proto, &p.dstPort)
-	p.If(ne(reason, 0), func() { p.SetIf(ne(p.fact(layout.TunnelAddrKey, &p.to.addr)[1], 0), reason, 0) })
+	reason := p.Var(packet.Unbound)
+	p.If(not(p.inRange(&p.to.addr)), func() {
+		p.Set(reason, p.bars(&p.to.addr, &p.ip.proto, &p.dstPort))
+		p.If(ne(reason, 0), func() { p.SetIf(ne(p.fact(layout.TunnelAddrKey, &p.to.addr)[1], 0), reason, 0) })
+	})
 	return reason
 }
 

@@ -156,6 +156,8 @@ func treeOf(op *policy.Op) layout.Key {
 	switch {
 	case op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock:
 		return layout.BlockShelf(op.Rule.Direction, op.Rule.CIDR.Shelf())
+	case op.EditsRange():
+		return layout.RangesKey
 	case op.Rule.Direction == policy.Egress:
 		return layout.EgressKey | layout.Key(op.Group)
 	}

@@ -218,7 +218,7 @@ func (s *store) needs(k layout.Key, n uint32) bool {
 		return !b.Ended() || b.From > s.floor
 	case layout.PoolsKey, layout.FloatingPoolsKey, layout.ReservedKey, layout.ClosedKey, layout.ResolversKey:
 		return true // The program drops a packet that finds one of these missing, even if it was empty.
-	case layout.IngressKey, layout.EgressKey, layout.BlocksKey, layout.EntriesKey:
+	case layout.IngressKey, layout.EgressKey, layout.BlocksKey, layout.EntriesKey, layout.RangesKey:
 		return at[layout.Node](s, n).To > s.floor
 	case layout.DomainKey:
 		return at[layout.Domain](s, n).To > s.floor

@@ -325,7 +325,10 @@ func (t *Tables) editTenant(e policy.Edit) error {
 	t.noteDeadlines(tenant)
 	for _, a := range tenant.moved {
 		if b, _ := tenant.binding(a); b.On(tenant.host) {
-			err = errors.Join(err, t.fleet.setFact(layout.LocalKey|layout.Key(a), uint64(e.Tenant)), t.leadTo(e.Tenant, a))
+			if !tenant.hasRange(a) { // Otherwise the address may be another tenant's too.
+				err = errors.Join(err, t.fleet.setFact(layout.LocalKey|layout.Key(a), uint64(e.Tenant)))
+			}
+			err = errors.Join(err, t.leadTo(e.Tenant, a))
 		}
 	}
 	tenant.moved = nil

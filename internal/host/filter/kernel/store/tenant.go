@@ -129,6 +129,13 @@ func (t *tenant) checkpoint() layout.Checkpoint {
 	return t.settled
 }
 
+// hasRange reports whether the newest version has the address in a range.
+func (t *tenant) hasRange(a policy.Addr) bool {
+	return slices.ContainsFunc(t.appendBoxes(nil, t.find(layout.RangesKey)), func(b layout.Box) bool {
+		return b.To == id.Forever && b.Addrs.First <= uint32(a) && uint32(a) <= b.Addrs.Last
+	})
+}
+
 // binding returns the address's newest form and its cell, or else one that has ended.
 func (t *tenant) binding(a policy.Addr) (layout.Binding, uint32) {
 	if n := t.find(layout.BindingKey | layout.Key(a)); n != 0 {

@@ -149,11 +149,11 @@ type ruleEdit struct {
 
 func newRuleEdit(v id.Version, kind policy.OpKind, rule layout.Box) ruleEdit {
 	switch kind {
-	case policy.AddBlock: // It counts for the whole window.
+	case policy.AddBlock, policy.AddRange: // It counts for the whole window.
 		kind, v = policy.AddRule, 0
 	case policy.AddEntries:
 		kind = policy.AddRule
-	case policy.RemoveBlock, policy.RemoveEntries:
+	case policy.RemoveBlock, policy.RemoveEntries, policy.RemoveRange:
 		kind = policy.RemoveRule
 	}
 	return ruleEdit{rule, v, kind}
