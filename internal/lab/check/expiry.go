@@ -42,7 +42,7 @@ func (v *view) takenOver(f *flow, k step) bool {
 
 // noteNewEnd counts the extension of a rule as a grant, and its shortening as a revocation. A block's end means nothing to hosts.
 func (did *effect) noteNewEnd(old []*record.Rule, e *record.Edit) {
-	if i := indexOfRule(old, &e.Rule); i >= 0 && e.Op == record.AddRule && e.Group != record.Blocks {
+	if i := indexOfRule(old, &e.Rule); i >= 0 && e.Op == record.AddRule && !e.Group.Denies() {
 		did.grants = did.grants || endOf(&e.Rule) > endOf(old[i])
 		did.shortens = did.shortens || endOf(&e.Rule) < endOf(old[i])
 	}

@@ -108,7 +108,7 @@ func (l *timeline[T]) since(k step, so func(T) bool) (first step) {
 
 // granted returns the earlier step that did what an edit asks for, or zero.
 func (h *history) granted(k step, e *record.Edit) step {
-	if e.Group == record.Blocks {
+	if e.Group.Denies() {
 		return 0
 	}
 	switch e.Op {
@@ -237,7 +237,7 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
 				rules := editRules(old, e)
 				did.grants = did.grants || len(rules) != len(old) && e.Opens()
-				did.repeats = did.repeats || len(rules) == len(old) || h.tenantCutOff(k) && e.Group != record.Blocks && !e.Group.IsList()
+				did.repeats = did.repeats || len(rules) == len(old) || h.tenantCutOff(k) && !e.Group.Denies() && !e.Group.IsList()
 				did.noteNewEnd(old, e)
 				return rules
 			})

@@ -97,8 +97,9 @@ func (v *view) allows(f *flow, k step) (allowed bool, next step) {
 func (v *view) leave(f *flow, k step) (got leave, next step) {
 	from, fromGenuine, fromNext := v.resolve(f.initiator, k)
 	to, toGenuine, toNext := v.resolve(f.responder, k)
-	next = min(fromNext, toNext)
-	if !fromGenuine || !toGenuine {
+	denied, hidesResolver, rangesNext := v.againstRanges(f, k)
+	next = min(fromNext, toNext, rangesNext)
+	if !fromGenuine || !toGenuine || denied {
 		return noLeave, next
 	}
 	side := func(groups []record.Group, egress bool, peer end, peerGroups []record.Group) (best leave) {
@@ -110,9 +111,12 @@ func (v *view) leave(f *flow, k step) (got leave, next step) {
 					continue
 				}
 				named := names(r, peer, peerGroups)
-				if r.PeerGroup.IsDomain() {
+				switch {
+				case r.PeerGroup.IsDomain():
 					named = v.byName(r, f)
-				} else if r.PeerGroup.IsList() {
+				case hidesResolver:
+					named = r.PeerGroup == 0 && r.CIDR.Bits == 0
+				case r.PeerGroup.IsList():
 					named, changes = v.listed(r.PeerGroup, peer, k)
 					next = min(next, changes)
 				}

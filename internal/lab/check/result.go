@@ -67,6 +67,7 @@ type Result struct {
 	// LostChanges counts acknowledged changes that the final state lacks.
 	LostChanges                  int `json:"lost_changes"`
 	FloatingReusedAcrossTenants  int `json:"floating_reused_across_tenants,omitempty"`
+	AddressesReusedInRanges      int `json:"addresses_reused_in_ranges,omitempty"`
 	AddressesReusedAcrossTenants int `json:"addresses_reused_across_tenants"`
 	HealthyLeasesLost            int `json:"healthy_leases_lost"`
 

@@ -52,11 +52,15 @@ func (c *checker) checkBindings() {
 		if a.Addr != b.Addr {
 			return cmp.Compare(a.Addr, b.Addr)
 		}
-		return cmp.Or(cmp.Compare(a.version(), b.version()), cmp.Compare(a.VM, b.VM))
+		return cmp.Or(cmp.Compare(a.space(), b.space()), cmp.Compare(a.version(), b.version()), cmp.Compare(a.VM, b.VM))
 	})
 	for i := 1; i < len(all); i++ {
-		if all[i-1].Addr == all[i].Addr {
-			c.checkHandover(all[i-1], all[i])
+		switch old, next := all[i-1], all[i]; {
+		case old.Addr != next.Addr || old.space() != next.space():
+		case old.space() != 0:
+			c.checkSuccession(old, next)
+		default:
+			c.checkHandover(old, next)
 		}
 	}
 }

@@ -78,12 +78,15 @@ type Edit struct {
 }
 
 // Opens reports whether an edit of a rule or a block is of the kind that gives access.
-func (e *Edit) Opens() bool { return (e.Op == AddRule) != (e.Group == Blocks) }
+func (e *Edit) Opens() bool { return (e.Op == AddRule) != e.Group.Denies() }
 
 // String describes the edit for a report.
 func (e Edit) String() string {
 	if e.Group == Blocks {
 		return fmt.Sprintf("%s [%v]", map[Op]string{AddRule: "block", RemoveRule: "unblock"}[e.Op], e.Rule)
+	}
+	if e.Group == Ranges {
+		return fmt.Sprintf("%s range %v", map[Op]string{AddRule: "add", RemoveRule: "remove"}[e.Op], e.Rule.CIDR)
 	}
 	if e.Group.IsList() {
 		return fmt.Sprintf("%s %v in list %d", map[Op]string{AddRule: "put", RemoveRule: "end"}[e.Op], e.Rule.CIDR, e.Group&^Lists)

@@ -95,6 +95,8 @@ type Send struct {
 	Floating Addr
 	// Masqueraded says that its outside end is a VM of this cloud, behind the NAT address that the packet has.
 	Masqueraded bool
+	// ToNAT says that the outside sent it to the NAT address of its VM's host, at the port that stands for DstPort.
+	ToNAT bool
 	// The ports are as in this packet's header. For ICMP the initiator's port is
 	// the echo identifier and the responder's is the request's type, 8.
 	SrcPort, DstPort uint16
