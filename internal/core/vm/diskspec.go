@@ -51,8 +51,9 @@ type DiskSpec struct {
 	Refusal string `cbor:"9,keyasint,omitempty"`
 	// Source is set while it is DiskStaged.
 	Source *Source `cbor:"10,keyasint,omitempty"`
-	// Limits are those of a guest that arrives with the disk, of which the host has no Spec yet.
+	// Limits and Ranged are those of a guest that arrives with the disk, of which the host has no Spec yet.
 	Limits Limits `cbor:"520,keyasint,omitzero"`
+	Ranged bool   `cbor:"1320,keyasint,omitempty"`
 	// Reader is the one other host that may copy it, if there is any.
 	Reader    HostKey   `cbor:"20,keyasint,omitzero"`
 	Departure Departure `cbor:"21,keyasint,omitzero"`

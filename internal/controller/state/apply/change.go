@@ -24,7 +24,7 @@ func (c *Command) DryRun(s *store.View) (Preview, *model.Error) {
 	if err != nil {
 		return Preview{}, err
 	}
-	return Preview{Ops: *e.Of(c.Change.Tenant), Groups: e.Groups, VMs: e.VMs, Blocks: e.Blocks, Lists: e.Lists, Domains: e.Domains, Quarantines: ed.Quarantines}, nil
+	return Preview{Ops: *e.Of(c.Change.Tenant), Groups: e.Groups, VMs: e.VMs, Blocks: e.Blocks, Lists: e.Lists, Domains: e.Domains, Ranges: e.Ranges, Quarantines: ed.Quarantines}, nil
 }
 
 func (w *write) change(c *change.Change) *model.Error {
@@ -117,6 +117,7 @@ type Preview struct {
 	Lists   []model.Diff[model.AddressList]
 	Domains []model.Diff[model.Domain]
 	Blocks  []model.BlockChange
+	Ranges  *model.RangeChange
 	// Quarantines are those that the whole tenant would have.
 	Quarantines []model.Quarantine
 }

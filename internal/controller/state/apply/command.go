@@ -155,6 +155,7 @@ type CreateTenant struct {
 	Name   string                   `cbor:"1,keyasint"`
 	Quotas *model.Quotas            `cbor:"2,keyasint,omitempty"` // nil for the default
 	Labels change.TenantLabelsPatch `cbor:"1380,keyasint,omitzero"`
+	Ranges []policy.Prefix          `cbor:"1320,keyasint,omitempty"`
 }
 
 // LabelTenant alters a tenant's labels.
@@ -177,6 +178,7 @@ type SetQuotas struct {
 	PatchLists       *int `cbor:"1280,keyasint,omitzero"`
 	PatchListEntries *int `cbor:"1281,keyasint,omitzero"`
 	PatchDomains     *int `cbor:"1300,keyasint,omitzero"`
+	PatchRanges      *int `cbor:"1320,keyasint,omitzero"`
 	// IfStill, if set, refuses the command unless the tenant has just these quotas.
 	IfStill *model.Quotas `cbor:"461,keyasint,omitzero"`
 }

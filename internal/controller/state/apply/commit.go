@@ -35,6 +35,13 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 		t := w.EditTenant(diff.Either().Tenant)
 		t.PolicyVersion, t.GroupsVersion = w.version, w.version
 	}
+	if e.Ranges != nil {
+		t := w.EditTenant(d.RangesOf)
+		t.Ranges, t.PolicyVersion, t.GroupsVersion = e.Ranges.After, w.version, w.version
+	}
+	if d.LastRanged != 0 {
+		w.EditTenant(d.RangesOf).LastRanged = d.LastRanged
+	}
 	for _, diff := range e.VMs {
 		was, now := diff.Before, diff.After
 		if was != nil && was.Safeguards.SnapshotEvery != 0 || now != nil && now.Safeguards.SnapshotEvery != 0 {

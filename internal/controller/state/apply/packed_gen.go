@@ -1171,7 +1171,8 @@ func appendPackedCreateTenant(b []byte, x *CreateTenant) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Name != "", 0)
 	has1 |= pack.Bit(x.Quotas != nil, 1)
-	has1 |= pack.Bit(len(x.Labels.Set) > 0 || len(x.Labels.Remove) > 0, 2)
+	has1 |= pack.Bit(len(x.Ranges) > 0, 2)
+	has1 |= pack.Bit(len(x.Labels.Set) > 0 || len(x.Labels.Remove) > 0, 3)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendText(b, x.Name)
@@ -1180,13 +1181,22 @@ func appendPackedCreateTenant(b []byte, x *CreateTenant) []byte {
 		b = appendPackedModelQuotas(b, &(*x.Quotas))
 	}
 	if has1&(1<<2) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.Ranges)))
+		for i2 := range x.Ranges {
+			b = append(b, make([]byte, 5)...)
+			item, raw := &x.Ranges[i2], (*[5]byte)(b[len(b)-5:])
+			binary.LittleEndian.PutUint32(raw[0:], uint32((*item).Addr))
+			raw[4] = byte((*item).Bits)
+		}
+	}
+	if has1&(1<<3) != 0 {
 		b = appendPackedChangeTenantLabelsPatch(b, &x.Labels)
 	}
 	return b
 }
 
 func readPackedCreateTenant(r *pack.Reader, x *CreateTenant) {
-	has1 := r.Mask(3)
+	has1 := r.Mask(4)
 	if has1&(1<<0) != 0 {
 		x.Name = string(r.Text())
 	}
@@ -1195,6 +1205,15 @@ func readPackedCreateTenant(r *pack.Reader, x *CreateTenant) {
 		readPackedModelQuotas(r, &(*x.Quotas))
 	}
 	if has1&(1<<2) != 0 {
+		x.Ranges = make([]policy.Prefix, r.Count(5))
+		all3 := r.Take(5 * len(x.Ranges))
+		for i2 := range x.Ranges {
+			item, raw := &x.Ranges[i2], (*[5]byte)(all3[5*i2:])
+			(*item).Addr = policy.Addr(binary.LittleEndian.Uint32(raw[0:]))
+			(*item).Bits = uint8(raw[4])
+		}
+	}
+	if has1&(1<<3) != 0 {
 		readPackedChangeTenantLabelsPatch(r, &x.Labels)
 	}
 }
@@ -1202,7 +1221,7 @@ func readPackedCreateTenant(r *pack.Reader, x *CreateTenant) {
 func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	var has1 uint64
 	has1 |= pack.Bit(x.Tenant != 0, 0)
-	has1 |= pack.Bit(x.Quotas.VMs != 0 || x.Quotas.CPUs != 0 || x.Quotas.MemoryMiB != 0 || x.Quotas.Groups != 0 || x.Quotas.Rules != 0 || x.Quotas.RulesPerGroup != 0 || x.Quotas.GroupsPerVM != 0 || x.Quotas.MembersPerGroup != 0 || x.Quotas.Floating != nil || x.Quotas.TextMiB != nil || x.Quotas.DiskMiB != nil || x.Quotas.Snapshots != nil || x.Quotas.SnapshotMiB != nil || x.Quotas.Blocks != nil || x.Quotas.Lists != nil || x.Quotas.ListEntries != nil || x.Quotas.Domains != nil, 1)
+	has1 |= pack.Bit(x.Quotas.VMs != 0 || x.Quotas.CPUs != 0 || x.Quotas.MemoryMiB != 0 || x.Quotas.Groups != 0 || x.Quotas.Rules != 0 || x.Quotas.RulesPerGroup != 0 || x.Quotas.GroupsPerVM != 0 || x.Quotas.MembersPerGroup != 0 || x.Quotas.Floating != nil || x.Quotas.TextMiB != nil || x.Quotas.DiskMiB != nil || x.Quotas.Snapshots != nil || x.Quotas.SnapshotMiB != nil || x.Quotas.Blocks != nil || x.Quotas.Lists != nil || x.Quotas.ListEntries != nil || x.Quotas.Domains != nil || x.Quotas.Ranges != nil, 1)
 	has1 |= pack.Bit(x.PatchDiskMiB != nil, 2)
 	has1 |= pack.Bit(x.Patch != nil, 3)
 	has1 |= pack.Bit(x.PatchSnapshots != nil, 4)
@@ -1212,6 +1231,7 @@ func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	has1 |= pack.Bit(x.PatchLists != nil, 8)
 	has1 |= pack.Bit(x.PatchListEntries != nil, 9)
 	has1 |= pack.Bit(x.PatchDomains != nil, 10)
+	has1 |= pack.Bit(x.PatchRanges != nil, 11)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Tenant))
@@ -1246,11 +1266,14 @@ func appendPackedSetQuotas(b []byte, x *SetQuotas) []byte {
 	if has1&(1<<10) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.PatchDomains)))
 	}
+	if has1&(1<<11) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.PatchRanges)))
+	}
 	return b
 }
 
 func readPackedSetQuotas(r *pack.Reader, x *SetQuotas) {
-	has1 := r.Mask(11)
+	has1 := r.Mask(12)
 	if has1&(1<<0) != 0 {
 		x.Tenant = id.Tenant(r.Number())
 	}
@@ -1292,6 +1315,10 @@ func readPackedSetQuotas(r *pack.Reader, x *SetQuotas) {
 	if has1&(1<<10) != 0 {
 		x.PatchDomains = new(int)
 		(*x.PatchDomains) = int(r.Number())
+	}
+	if has1&(1<<11) != 0 {
+		x.PatchRanges = new(int)
+		(*x.PatchRanges) = int(r.Number())
 	}
 }
 
@@ -2810,7 +2837,9 @@ func appendPackedChangeEdit(b []byte, x *change.Edit) []byte {
 	has1 |= pack.Bit(x.LimitVM != nil, 37)
 	has1 |= pack.Bit(x.PutList != nil, 38)
 	has1 |= pack.Bit(x.DeleteList != nil, 39)
-	has1 |= pack.Bit(x.RecoverVM != nil, 40)
+	has1 |= pack.Bit(x.AddRange != nil, 40)
+	has1 |= pack.Bit(x.RemoveRange != nil, 41)
+	has1 |= pack.Bit(x.RecoverVM != nil, 42)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.IfVersion))
@@ -2926,13 +2955,19 @@ func appendPackedChangeEdit(b []byte, x *change.Edit) []byte {
 		b = appendPackedChangeDeleteList(b, &(*x.DeleteList))
 	}
 	if has1&(1<<40) != 0 {
+		b = appendPackedPolicyPrefix(b, &(*x.AddRange))
+	}
+	if has1&(1<<41) != 0 {
+		b = appendPackedPolicyPrefix(b, &(*x.RemoveRange))
+	}
+	if has1&(1<<42) != 0 {
 		b = appendPackedModelVMRef(b, &(*x.RecoverVM))
 	}
 	return b
 }
 
 func readPackedChangeEdit(r *pack.Reader, x *change.Edit) {
-	has1 := r.Mask(41)
+	has1 := r.Mask(43)
 	if has1&(1<<0) != 0 {
 		x.IfVersion = id.Version(r.Number())
 	}
@@ -3086,6 +3121,14 @@ func readPackedChangeEdit(r *pack.Reader, x *change.Edit) {
 		readPackedChangeDeleteList(r, &(*x.DeleteList))
 	}
 	if has1&(1<<40) != 0 {
+		x.AddRange = new(policy.Prefix)
+		readPackedPolicyPrefix(r, &(*x.AddRange))
+	}
+	if has1&(1<<41) != 0 {
+		x.RemoveRange = new(policy.Prefix)
+		readPackedPolicyPrefix(r, &(*x.RemoveRange))
+	}
+	if has1&(1<<42) != 0 {
 		x.RecoverVM = new(model.VMRef)
 		readPackedModelVMRef(r, &(*x.RecoverVM))
 	}
@@ -3265,6 +3308,7 @@ func appendPackedModelQuotas(b []byte, x *model.Quotas) []byte {
 	has1 |= pack.Bit(x.Lists != nil, 14)
 	has1 |= pack.Bit(x.ListEntries != nil, 15)
 	has1 |= pack.Bit(x.Domains != nil, 16)
+	has1 |= pack.Bit(x.Ranges != nil, 17)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.VMs))
@@ -3317,11 +3361,14 @@ func appendPackedModelQuotas(b []byte, x *model.Quotas) []byte {
 	if has1&(1<<16) != 0 {
 		b = pack.AppendNumber(b, uint64((*x.Domains)))
 	}
+	if has1&(1<<17) != 0 {
+		b = pack.AppendNumber(b, uint64((*x.Ranges)))
+	}
 	return b
 }
 
 func readPackedModelQuotas(r *pack.Reader, x *model.Quotas) {
-	has1 := r.Mask(17)
+	has1 := r.Mask(18)
 	if has1&(1<<0) != 0 {
 		x.VMs = int(r.Number())
 	}
@@ -3381,6 +3428,10 @@ func readPackedModelQuotas(r *pack.Reader, x *model.Quotas) {
 	if has1&(1<<16) != 0 {
 		x.Domains = new(int)
 		(*x.Domains) = int(r.Number())
+	}
+	if has1&(1<<17) != 0 {
+		x.Ranges = new(int)
+		(*x.Ranges) = int(r.Number())
 	}
 }
 
@@ -4350,7 +4401,8 @@ func appendPackedChangeCreateVM(b []byte, x *change.CreateVM) []byte {
 	has1 |= pack.Bit(x.Snapshot.ID != 0 || x.Snapshot.Name != "", 11)
 	has1 |= pack.Bit(x.Zone != "", 12)
 	has1 |= pack.Bit(x.Spread.Group != "" || bool(x.Spread.OverZones), 13)
-	has1 |= pack.Bit(x.Safeguards != nil, 14)
+	has1 |= pack.Bit(x.Addr != 0, 14)
+	has1 |= pack.Bit(x.Safeguards != nil, 15)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendText(b, x.Name)
@@ -4403,13 +4455,16 @@ func appendPackedChangeCreateVM(b []byte, x *change.CreateVM) []byte {
 		b = appendPackedModelSpread(b, &x.Spread)
 	}
 	if has1&(1<<14) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Addr))
+	}
+	if has1&(1<<15) != 0 {
 		b = appendPackedChangeSafeguardsPatch(b, &(*x.Safeguards))
 	}
 	return b
 }
 
 func readPackedChangeCreateVM(r *pack.Reader, x *change.CreateVM) {
-	has1 := r.Mask(15)
+	has1 := r.Mask(16)
 	if has1&(1<<0) != 0 {
 		x.Name = string(r.Text())
 	}
@@ -4465,6 +4520,9 @@ func readPackedChangeCreateVM(r *pack.Reader, x *change.CreateVM) {
 		readPackedModelSpread(r, &x.Spread)
 	}
 	if has1&(1<<14) != 0 {
+		x.Addr = policy.Addr(r.Number())
+	}
+	if has1&(1<<15) != 0 {
 		x.Safeguards = new(change.SafeguardsPatch)
 		readPackedChangeSafeguardsPatch(r, &(*x.Safeguards))
 	}
@@ -5754,6 +5812,8 @@ var (
 		SetBlocks     *change.BlockList
 		PutList       *change.PutList
 		DeleteList    *change.DeleteList
+		AddRange      *policy.Prefix
+		RemoveRange   *policy.Prefix
 	}(change.Edit{})
 	_ = struct {
 		Name        string
@@ -5812,11 +5872,16 @@ var (
 		Name   string
 		Quotas *model.Quotas
 		Labels change.TenantLabelsPatch
+		Ranges []policy.Prefix
 	}(CreateTenant{})
 	_ = struct {
 		Set    map[string]string
 		Remove []string
 	}(change.TenantLabelsPatch{})
+	_ = struct {
+		Addr policy.Addr
+		Bits uint8
+	}(policy.Prefix{})
 	_ = struct {
 		Tenant           id.Tenant
 		Quotas           model.Quotas
@@ -5828,6 +5893,7 @@ var (
 		PatchLists       *int
 		PatchListEntries *int
 		PatchDomains     *int
+		PatchRanges      *int
 		IfStill          *model.Quotas
 	}(SetQuotas{})
 	_ = struct {
@@ -5848,6 +5914,7 @@ var (
 		Lists           *int
 		ListEntries     *int
 		Domains         *int
+		Ranges          *int
 	}(model.Quotas{})
 	_ = struct {
 		Tenant  id.Tenant
@@ -5872,10 +5939,6 @@ var (
 		Prefix   policy.Prefix
 		Floating bool
 	}(AddPool{})
-	_ = struct {
-		Addr policy.Addr
-		Bits uint8
-	}(policy.Prefix{})
 	_ = struct {
 		Name    string
 		URL     string
@@ -6265,6 +6328,7 @@ var (
 		Zone       string
 		Spread     model.Spread
 		Host       id.Host
+		Addr       policy.Addr
 		Safeguards *change.SafeguardsPatch
 	}(change.CreateVM{})
 	_ = struct {
@@ -6372,4 +6436,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x3b1be135
+const PackedLayout = 0x33d9964a

@@ -61,11 +61,11 @@ func (w *write) lag(t id.Tenant) id.Version {
 func (w *write) recordChange(ed *change.Editor, e *change.Effect, quarantines []model.Quarantine) {
 	floating, cut := ed.Floating.Net(nil), !slices.Equal(quarantines, ed.Quarantines)
 	forsaken := w.forsaken[ed.Tenant.ID]
-	if len(e.Groups)+len(e.VMs)+len(floating)+len(e.Blocks)+len(e.Lists)+len(forsaken) == 0 && !cut {
+	if len(e.Groups)+len(e.VMs)+len(floating)+len(e.Blocks)+len(e.Lists)+len(forsaken) == 0 && !cut && e.Ranges == nil {
 		return
 	}
 	r := w.record(ed.Tenant.ID, "")
-	r.Blocks, r.Lists, r.Forsaken = e.Blocks, model.ChangesOfLists(e.Lists), forsaken
+	r.Blocks, r.Lists, r.Ranges, r.Forsaken = e.Blocks, model.ChangesOfLists(e.Lists), e.Ranges, forsaken
 	w.recordDiffs(r, e.Groups, e.VMs, e.Domains...)
 	for _, d := range floating {
 		if d.After != nil {

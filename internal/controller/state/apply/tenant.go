@@ -27,6 +27,10 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 	if err != nil {
 		return err
 	}
+	ranges, err := change.FirstRanges(c.Ranges, name, quotas)
+	if err != nil {
+		return err
+	}
 	if _, taken := w.TenantNamed(name); taken {
 		return model.Refuse(model.CodeNameTaken, "name", "there is a tenant called %s already", name)
 	}
@@ -44,10 +48,11 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 	g.Rules = []policy.Rule{{Direction: policy.Egress, Proto: policy.AnyProto, Hi: math.MaxUint16}}
 	w.StoreTenant(model.Tenant{ID: t, Name: name, Labels: labels, Created: w.at, Quotas: quotas, DefaultGroup: g.ID})
 	w.blockByDefault(d, t)
+	d.SetRanges(t, ranges)
 	e := w.commit(d)
 	w.result.Tenant = t
 	first := w.record(t, "create the tenant")
-	first.Blocks = e.Blocks
+	first.Blocks, first.Ranges = e.Blocks, e.Ranges
 	w.recordDiffs(first, e.Groups, nil)
 	w.record(id.Fleet, fmt.Sprintf("create tenant %s (%s)", name, t))
 	return nil
@@ -94,7 +99,7 @@ func (c *SetQuotas) Over(q model.Quotas) model.Quotas {
 	quotas.Snapshots, quotas.SnapshotMiB = cmp.Or(c.PatchSnapshots, q.Snapshots), cmp.Or(c.PatchSnapshotMiB, q.SnapshotMiB)
 	quotas.Blocks = cmp.Or(c.PatchBlocks, quotas.Blocks)
 	quotas.Lists, quotas.ListEntries = cmp.Or(c.PatchLists, q.Lists), cmp.Or(c.PatchListEntries, q.ListEntries)
-	quotas.Domains = cmp.Or(c.PatchDomains, q.Domains)
+	quotas.Domains, quotas.Ranges = cmp.Or(c.PatchDomains, q.Domains), cmp.Or(c.PatchRanges, q.Ranges)
 	return quotas
 }
 

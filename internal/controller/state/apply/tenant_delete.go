@@ -95,6 +95,7 @@ func (w *write) removeTenant(t *store.TenantEntry) {
 	}
 	dropBlocks(d, t)
 	d.DropLists(target)
+	d.SetRanges(target, nil)
 	e := w.commit(d)
 	if len(*e.Of(target)) == 0 {
 		w.follow(target)
@@ -104,7 +105,7 @@ func (w *write) removeTenant(t *store.TenantEntry) {
 	}
 	last := w.record(target, "delete the tenant")
 	last.Blocks, last.Deleted, last.Released = e.Blocks, t.Name, t.FloatingAddrs()
-	last.Lists = model.ChangesOfLists(e.Lists)
+	last.Lists, last.Ranges = model.ChangesOfLists(e.Lists), e.Ranges
 	w.recordDiffs(last, e.Groups, e.VMs, e.Domains...)
 	if t.Quarantines != nil {
 		last.Cut = &[2][]model.Quarantine{t.Quarantines}

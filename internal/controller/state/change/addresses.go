@@ -2,6 +2,7 @@ package change
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -19,6 +20,9 @@ func (ed *Editor) addressVMs() *model.Error {
 	}
 	if ed.base.Ledger().Held() {
 		return ed.base.HeldRefusal()
+	}
+	if len(ed.rangesNow()) > 0 || slices.ContainsFunc(created, func(v *model.VM) bool { return v.Addr != 0 }) {
+		return ed.addressInRanges(created)
 	}
 	var next []policy.Addr
 	withheld, resting := ed.base.MachinesInPools(), 0

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // CreateVM makes one VM, or Count alike.
@@ -32,6 +33,8 @@ type CreateVM struct {
 	Spread model.Spread `cbor:"841,keyasint,omitzero"`
 	// Host is for operators. The VM waits for that host even if it is down.
 	Host id.Host `cbor:"10,keyasint,omitempty"`
+	// Addr, unless zero, is the address in one of the tenant's ranges that it is to have.
+	Addr policy.Addr `cbor:"1320,keyasint,omitempty"`
 
 	Safeguards *SafeguardsPatch `cbor:"1340,keyasint,omitzero"`
 }
@@ -47,6 +50,9 @@ func (c *CreateVM) check() *model.Error {
 	}
 	if c.Image != "" && c.Snapshot != (model.SnapshotRef{}) {
 		return model.Refuse(model.CodeInvalid, "image", "a snapshot holds the whole disk, so give an image or a snapshot, and not both")
+	}
+	if c.Addr != 0 && c.Count > 1 {
+		return model.Refuse(model.CodeInvalid, "address", "only one VM can have the address %s, so give an address or a count, and not both", c.Addr)
 	}
 	return cmp.Or(c.Snapshot.Check(), c.Safeguards.check(), model.Refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), model.Refusal(cleanSSHKeys(c.SSHKeys)),
 		checkGroups(c.Groups), c.Size.Or(model.DefaultSize()).Check(), model.Refusal(model.CleanZone(c.Zone)), model.Refusal(cleanSpread(c.Spread)))
@@ -114,7 +120,7 @@ func (ed *Editor) startFrom(v *model.VM, ref model.SnapshotRef, sizeMiB int) *mo
 // modelVM returns all that the new VMs have in common.
 func (ed *Editor) modelVM(c *CreateVM) (v *model.VM, err *model.Error) {
 	v = &model.VM{
-		Tenant: ed.Tenant.ID, Created: ed.at, Boot: 1, Placed: ed.version, Host: c.Host, Pinned: c.Host != 0,
+		Tenant: ed.Tenant.ID, Created: ed.at, Boot: 1, Placed: ed.version, Host: c.Host, Pinned: c.Host != 0, Addr: c.Addr,
 		Size: c.Size.Or(model.DefaultSize()),
 	}
 	if c.Host != 0 && !ed.Operator {

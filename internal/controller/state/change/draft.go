@@ -23,6 +23,12 @@ type Draft struct {
 	Lists   overlay[string, model.AddressList] // of one tenant, by name
 	// domains are those that edits have named and the tenant lacks.
 	domains map[domain.Pattern]*model.Domain
+	// RangesOf, unless zero, is the tenant that is to have ranges. LastRanged, unless zero, is the last address that it has drawn from them.
+	RangesOf   id.Tenant
+	ranges     model.Ranges
+	LastRanged policy.Addr
+	// replaces says that a new VM has the address of one that the draft deletes.
+	replaces bool
 	// Claimed counts the addresses that new VMs have been given, and those of machines that were passed over, which go to the back.
 	Claimed int
 	Passed  []policy.Addr
@@ -133,6 +139,7 @@ type Effect struct {
 	VMs     []model.Diff[model.VM]
 	Lists   []model.Diff[model.AddressList]
 	Domains []model.Diff[model.Domain]
+	Ranges  *model.RangeChange
 	Blocks  []model.BlockChange
 	Owing   []model.BlockChange // those that alter only what a block owes, and so show nowhere
 	Ops     []tenantOps
@@ -188,6 +195,7 @@ func (d *Draft) Effect() *Effect {
 			*ops = append(*ops, op)
 		}
 	}
+	d.settleRanges(e)
 	return e
 }
 

@@ -75,6 +75,9 @@ type Edit struct {
 
 	PutList    *PutList    `cbor:"1280,keyasint,omitzero"`
 	DeleteList *DeleteList `cbor:"1281,keyasint,omitzero"`
+
+	AddRange    *policy.Prefix `cbor:"1320,keyasint,omitzero"`
+	RemoveRange *policy.Prefix `cbor:"1321,keyasint,omitzero"`
 }
 
 // editKind is what each kind of edit provides, in a file of its own.
@@ -142,6 +145,8 @@ func (e *Edit) kinds() (k kindsSet) {
 	k.offer(e.SetBlocks != nil, setBlocksEdit{e.SetBlocks}, blockCounts)
 	k.offer(e.PutList != nil, e.PutList, listCounts)
 	k.offer(e.DeleteList != nil, e.DeleteList, 0)
+	k.offer(e.AddRange != nil, (*addRangeEdit)(e.AddRange), 0)
+	k.offer(e.RemoveRange != nil, (*removeRangeEdit)(e.RemoveRange), 0)
 	k.offer(e.Cut != nil, e.Cut, ofVM(e.Cut != nil && e.Cut.VM != nil))
 	k.offer(e.Lift != nil, e.Lift, ofVM(e.Lift != nil && e.Lift.VM != nil))
 	k.offer(e.SuspendTenant != nil, e.SuspendTenant, forcible)

@@ -135,8 +135,8 @@ func (ed *Editor) editVMOrAddress(ref model.VMRef) (*model.VM, *model.Error) {
 	if a == 0 {
 		return ed.editVM(ref)
 	}
-	if v := ed.base.HolderID(ed.Tenant.ID, a); v != 0 {
-		return ed.editVM(model.VMRef{ID: v})
+	if v := ed.base.HolderIn(ed.Tenant.ID, a); v != nil {
+		return ed.editVM(model.VMRef{ID: v.ID})
 	}
 	return nil, model.Refuse(model.CodeNotFound, "vm", "no VM of tenant %s has the address %s", ed.Tenant.Name, a)
 }

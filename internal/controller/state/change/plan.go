@@ -46,7 +46,7 @@ func (p *Planner) Plan(s *store.View, c *Change, actor *model.Token, version id.
 		}
 	}
 	ed.SettleBlocks()
-	for _, step := range [...]func() *model.Error{ed.checkSuspension, ed.checkDeletedGroups, ed.checkQuotas, ed.checkLists, ed.placeVMs, ed.checkRescues, ed.addressVMs} {
+	for _, step := range [...]func() *model.Error{ed.checkSuspension, ed.checkDeletedGroups, ed.checkQuotas, ed.checkLists, ed.checkRanges, ed.placeVMs, ed.checkRescues, ed.addressVMs} {
 		if err := step(); err != nil {
 			return nil, nil, err
 		}

@@ -88,6 +88,9 @@ func (q Quotas) String() string {
 	if q.DomainLimit() != defaultDomains {
 		newer += fmt.Sprintf("%d DNS names, ", q.DomainLimit())
 	}
+	if q.RangeLimit() != defaultRanges {
+		newer += fmt.Sprintf("%d ranges, ", q.RangeLimit())
+	}
 	return newer + fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group, %d floating addresses and %d MiB of text",
 		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit())
 }
@@ -97,7 +100,7 @@ func DefaultSize() Size { return Size{CPUs: 1, MemoryMiB: 512} }
 
 func (q Quotas) Check() *Error {
 	switch {
-	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit(), q.DiskLimit(), q.SnapshotLimit(), q.SnapshotMiBLimit(), q.BlockLimit(), q.ListLimit(), q.EntryLimit(), q.DomainLimit()) < 0:
+	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit(), q.DiskLimit(), q.SnapshotLimit(), q.SnapshotMiBLimit(), q.BlockLimit(), q.ListLimit(), q.EntryLimit(), q.DomainLimit(), q.RangeLimit()) < 0:
 		return Refuse(CodeInvalid, "quotas", "a quota cannot be negative")
 	case q.RulesPerGroup > MaxRulesPerGroup:
 		return Refuse(CodeInvalid, "quotas.rules_per_group", "a group can have at most %d rules each way", MaxRulesPerGroup)
@@ -109,6 +112,8 @@ func (q Quotas) Check() *Error {
 		return Refuse(CodeInvalid, "quotas.list_entries", "a tenant's address lists can have at most %d entries together", MaxListEntries)
 	case q.DomainLimit() > MaxDomains:
 		return Refuse(CodeInvalid, "quotas.dns_names", "a tenant's rules can have at most %d DNS names", MaxDomains)
+	case q.RangeLimit() > MaxRanges:
+		return Refuse(CodeInvalid, "quotas.ranges", "a tenant can have at most %d ranges", MaxRanges)
 	case q.GroupsPerVM > MaxGroupsPerVM:
 		return Refuse(CodeInvalid, "quotas.groups_per_vm", "a VM can be in at most %d groups", MaxGroupsPerVM)
 	}

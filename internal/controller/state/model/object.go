@@ -53,6 +53,7 @@ type Quotas struct {
 	Lists       *int `cbor:"1280,keyasint,omitzero"`
 	ListEntries *int `cbor:"1281,keyasint,omitzero"`
 	Domains     *int `cbor:"1300,keyasint,omitzero"`
+	Ranges      *int `cbor:"1320,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.
@@ -72,7 +73,9 @@ func (u Usage) TextMiB() int { return (u.TextBytes + 1<<20 - 1) >> 20 }
 type Counts struct {
 	SlowHosts, VMsCrashed, VMsFailed   int
 	Tenants, VMs, Groups, Rules, Hosts int
-	// Addresses = VMs + AddressesFree + AddressesWaiting. Floating pools do not count.
+	// RangedVMs have their addresses from their tenants' ranges.
+	RangedVMs int
+	// Addresses = VMs - RangedVMs + AddressesFree + AddressesWaiting. Floating pools do not count.
 	Addresses, AddressesFree int
 	// AddressesWaiting have lost their VM, but some host may still know them as its.
 	AddressesWaiting int

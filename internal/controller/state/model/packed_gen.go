@@ -485,10 +485,11 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(bool(x.HasUnlistedDisk), 43)
 	has1 |= pack.Bit(bool(x.DiskLost), 44)
 	has1 |= pack.Bit(x.LimitsMark != "", 45)
-	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected) || x.Safeguards.RecoverAfter != 0, 46)
-	has1 |= pack.Bit(x.Recovering != 0, 47)
-	has1 |= pack.Bit(x.Expires != 0, 48)
-	has1 |= pack.Bit(bool(x.ExpiryDoubted), 49)
+	has1 |= pack.Bit(bool(x.Ranged), 46)
+	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected) || x.Safeguards.RecoverAfter != 0, 47)
+	has1 |= pack.Bit(x.Recovering != 0, 48)
+	has1 |= pack.Bit(x.Expires != 0, 49)
+	has1 |= pack.Bit(bool(x.ExpiryDoubted), 50)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -611,20 +612,20 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	if has1&(1<<45) != 0 {
 		b = pack.AppendText(b, x.LimitsMark)
 	}
-	if has1&(1<<46) != 0 {
+	if has1&(1<<47) != 0 {
 		b = appendPackedSafeguards(b, &x.Safeguards)
 	}
-	if has1&(1<<47) != 0 {
+	if has1&(1<<48) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Recovering))
 	}
-	if has1&(1<<48) != 0 {
+	if has1&(1<<49) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Expires))
 	}
 	return b
 }
 
 func readPackedVM(r *pack.Reader, x *VM) {
-	has1 := r.Mask(50)
+	has1 := r.Mask(51)
 	if has1&(1<<0) != 0 {
 		x.ID = id.VM(r.Number())
 	}
@@ -762,16 +763,17 @@ func readPackedVM(r *pack.Reader, x *VM) {
 	if has1&(1<<45) != 0 {
 		x.LimitsMark = string(r.Text())
 	}
-	if has1&(1<<46) != 0 {
+	x.Ranged = has1&(1<<46) != 0
+	if has1&(1<<47) != 0 {
 		readPackedSafeguards(r, &x.Safeguards)
 	}
-	if has1&(1<<47) != 0 {
+	if has1&(1<<48) != 0 {
 		x.Recovering = id.Snapshot(r.Number())
 	}
-	if has1&(1<<48) != 0 {
+	if has1&(1<<49) != 0 {
 		x.Expires = Time(r.Number())
 	}
-	x.ExpiryDoubted = has1&(1<<49) != 0
+	x.ExpiryDoubted = has1&(1<<50) != 0
 }
 
 func appendPackedSize(b []byte, x *Size) []byte {
@@ -1708,6 +1710,7 @@ var (
 		LastOff         bool
 		Pinned          bool
 		HasRun          bool
+		Ranged          bool
 		Restored        bool
 		ExpiryDoubted   bool
 		Held            Size
@@ -1878,4 +1881,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xd5c5673c
+const PackedLayout = 0xe2675c9f

@@ -27,6 +27,7 @@ type Record struct {
 	Objects  []ObjectChange   `cbor:"33,keyasint,omitempty"`
 	Blocks   []BlockChange    `cbor:"465,keyasint,omitempty"`
 	Lists    []ListChange     `cbor:"1280,keyasint,omitempty"`
+	Ranges   *RangeChange     `cbor:"1320,keyasint,omitempty"`
 	// Forsaken are resting floating addresses that will no longer return to their VMs.
 	Forsaken []policy.Addr `cbor:"582,keyasint,omitempty"`
 	// Concerns has the VMs that only What speaks of, such as that of a snapshot.
@@ -133,6 +134,7 @@ type VMFacts struct {
 	Groups      []id.Group   `cbor:"4,keyasint,omitempty"`
 	Quarantines []Quarantine `cbor:"5,keyasint,omitempty"`
 	Stopped     bool         `cbor:"6,keyasint,omitempty"`
+	Ranged      bool         `cbor:"1320,keyasint,omitempty"`
 }
 
 // Facts returns nil for no VM.
@@ -140,7 +142,7 @@ func (v *VM) Facts() *VMFacts {
 	if v == nil {
 		return nil
 	}
-	return &VMFacts{v.Name, v.Addr, v.Floating, v.Groups, v.Quarantines, v.Stopped}
+	return &VMFacts{v.Name, v.Addr, v.Floating, v.Groups, v.Quarantines, v.Stopped, v.Ranged}
 }
 
 // Awaited is a record that is not yet enforced: for its own tenant or, in the operators' trail, for each of Tenants.

@@ -1,10 +1,13 @@
 package model
 
+import "github.com/palisade-cloud/palisade/internal/core/policy"
+
 // Whatever bounds the work or the memory that records take counts them here, so that none leaves a list out.
 
 // Details is about how many lines the trail shows for the record. What serves only for undoing counts as an eighth.
 func (r *Record) Details() int {
 	n := len(r.VMs) + len(r.Taken) + len(r.Released) + len(r.Forsaken) + len(r.Objects) + len(r.Blocks) + len(r.VMEvents) + len(r.HostEvents)
+	r.Ranges.Walk(func(policy.Prefix, int) { n++ })
 	for i := range r.Groups {
 		n += r.Groups[i].shown() + r.Groups[i].unshown()/8
 	}

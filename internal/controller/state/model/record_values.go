@@ -116,7 +116,7 @@ func (t *Tenant) Values() Values {
 		"vms": q.VMs, "cpus": q.CPUs, "memory_mib": q.MemoryMiB, "groups": q.Groups, "rules": q.Rules, "rules_per_group": q.RulesPerGroup,
 		"groups_per_vm": q.GroupsPerVM, "members_per_group": q.MembersPerGroup, "floating_addresses": q.FloatingLimit(), "text_mib": q.TextLimit(),
 		"disk_mib": q.DiskLimit(), "snapshots": q.SnapshotLimit(), "snapshot_mib": q.SnapshotMiBLimit(), "blocks": q.BlockLimit(),
-		"address_lists": q.ListLimit(), "list_entries": q.EntryLimit(), "dns_names": q.DomainLimit(),
+		"address_lists": q.ListLimit(), "list_entries": q.EntryLimit(), "dns_names": q.DomainLimit(), "ranges": q.RangeLimit(),
 	} {
 		out["quota "+name] = strconv.Itoa(limit)
 	}

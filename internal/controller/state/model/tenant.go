@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Tenant owns VMs and groups.
@@ -15,6 +16,9 @@ type Tenant struct {
 	DefaultGroup id.Group  `cbor:"5,keyasint"`
 	// Labels are the operator's.
 	Labels TenantLabels `cbor:"1380,keyasint,omitempty"`
+	// New VMs get their addresses from Ranges if there are any, from LastRanged on, so that a freed one rests for as long as it can.
+	Ranges     Ranges      `cbor:"1320,keyasint,omitempty"`
+	LastRanged policy.Addr `cbor:"1321,keyasint,omitempty"`
 	// PolicyVersion is that of the last change to a group, a rule or a membership, and GroupsVersion to a group or a rule.
 	GroupsVersion id.Version   `cbor:"80,keyasint,omitempty"`
 	PolicyVersion id.Version   `cbor:"6,keyasint"`

@@ -40,6 +40,8 @@ type VM struct {
 	LastOff bool `cbor:"540,keyasint,omitempty"`
 	Pinned  bool `cbor:"17,keyasint,omitempty"` // an operator chose Host
 	HasRun  bool `cbor:"18,keyasint,omitempty"` // on Host, with its present disk if it has one
+	// Ranged says that Addr is in one of its tenant's ranges, and not from a pool. It never changes.
+	Ranged bool `cbor:"1320,keyasint,omitempty"`
 	// Restored says that Boot has not changed since a restore.
 	Restored bool `cbor:"72,keyasint,omitempty"`
 	// ExpiryDoubted says that Expires is from a backup, and may have been put off since.

@@ -62,7 +62,7 @@ func (s *View) Amendment(target id.Host, parts []model.Amended) (m vm.Amendment)
 
 func (s *View) specOf(v *model.VM) vm.Spec {
 	spec := vm.Spec{
-		ID: v.ID, Tenant: v.Tenant, Placed: v.Placed, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
+		ID: v.ID, Tenant: v.Tenant, Placed: v.Placed, Addr: v.Addr, Ranged: v.Ranged, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
 		Stopped: v.Stopped || v.Halted(), Boot: v.Boot, Force: v.Force || v.Halted() && v.Transfer.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
 		Serial: v.Instance().Serial, Restored: v.Restored, Disk: v.Disk, DiskMiB: uint32(v.DiskMiB), Rescue: s.rescueForHost(v.Rescue), Limits: s.LimitsOf(v),
 		MakesDisk: v.MakesDisk && !v.Halted(),

@@ -35,7 +35,7 @@ func (s *View) With(e *model.Excerpt) *View {
 	for _, v := range e.VMs {
 		past.putVM(t, v)
 		past.own(&past.vmOwners, &past.vmCount, newKey().vm(v.ID), t.ID, false, true)
-		past.readdress(v, 0, v.Addr)
+		past.readdressOwn(v, 0, v.Addr)
 		past.readdress(v, 0, v.Floating)
 	}
 	for _, a := range e.Floating {

@@ -76,12 +76,12 @@ func (s *View) AllVMs() iter.Seq[*model.VM] {
 	}
 }
 
-// HolderID returns the tenant's VM that has an address as its own or its floating one, or zero.
+// HolderID returns the tenant's VM that has an address from a pool, as its own or its floating one, or zero.
 func (s *View) HolderID(owner id.Tenant, a policy.Addr) id.VM {
 	return numberIn[id.VM](s.holders.Get(newKey().number(uint32(a)).number(uint32(owner))))
 }
 
-// Holder returns the VM of any tenant that has an address as its own or its floating one, or nil.
+// Holder returns the VM of any tenant that has an address from a pool, as its own or its floating one, or nil.
 func (s *View) Holder(a policy.Addr) *model.VM {
 	for k, v := range s.holders.Scan(newKey().number(uint32(a)), nil) {
 		return s.TenantOrNone(numberIn[id.Tenant](k[4:])).VM(numberIn[id.VM](v))
@@ -89,7 +89,7 @@ func (s *View) Holder(a policy.Addr) *model.VM {
 	return nil
 }
 
-// heldAddresses yields those of all VMs, own and floating, with their tenants.
+// heldAddresses yields those that VMs have from pools, own and floating, with their tenants.
 func (s *View) heldAddresses(yield func(policy.Addr, id.Tenant) bool) {
 	for k := range s.holders.All() {
 		if !yield(numberIn[policy.Addr](k[:4]), numberIn[id.Tenant](k[4:])) {
@@ -152,7 +152,7 @@ var vmIndexes = [...]func(s *Txn, v, was, now *model.VM){
 	},
 	(*Txn).storeInTenant,
 	func(s *Txn, v, was, now *model.VM) {
-		s.readdress(v, was.Addr, now.Addr)
+		s.readdressOwn(v, was.Addr, now.Addr)
 		s.readdress(v, was.Floating, now.Floating)
 		s.indexSpread(was, now)
 		s.indexLife(v, was, now)

@@ -35,7 +35,7 @@ func (s *View) Tokens(owner id.Tenant, cursor string, limit int) model.Page[*mod
 // Counts sizes up the state, at a cost that does not grow with it.
 func (s *View) Counts() model.Counts {
 	c := model.Counts{
-		Tenants: s.tenants.Len(), VMs: s.vmCount, Groups: s.groupCount, Rules: s.ruleCount, Hosts: s.hosts.Len(),
+		Tenants: s.tenants.Len(), VMs: s.vmCount, RangedVMs: s.rangedCount, Groups: s.groupCount, Rules: s.ruleCount, Hosts: s.hosts.Len(),
 		AddressesFree: len(s.settings.Freed), VMsAtFlowLimit: s.troubles.atFlowLimit,
 		SlowHosts: s.slowHosts.Len(), VMsCrashed: s.troubles.crashed, VMsFailed: s.troubles.downCount - s.troubles.crashed,
 	}
@@ -45,7 +45,7 @@ func (s *View) Counts() model.Counts {
 			c.AddressesFree += p.Size() - p.Issued
 		}
 	}
-	c.AddressesWaiting = c.Addresses - c.AddressesFree - c.VMs
+	c.AddressesWaiting = c.Addresses - c.AddressesFree - c.VMs + c.RangedVMs
 	return c
 }
 

@@ -100,7 +100,7 @@ func (s *View) addOrders(spec *vm.DiskSpec, d *model.Disk) {
 		source.Generation = original.LeastGeneration()
 	}
 	if v := s.FindVM(d.VM); v.MayHaveLeft() {
-		spec.Limits = s.LimitsOf(v)
+		spec.Limits, spec.Ranged = s.LimitsOf(v), v.Ranged
 		source.Guest = vm.Arrival{Addr: v.Addr, Size: vm.Size{CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB)}}
 	}
 	spec.Source = &source

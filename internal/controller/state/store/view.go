@@ -70,9 +70,11 @@ type tenancy struct {
 
 	// The rest is indexes.
 	tenantNames cow.Sorted[string, id.Tenant]
-	// vmOwners and groupOwners have the tenant of each id. holders has the VM for each own or floating address and its tenant.
-	vmOwners, groupOwners, holders cow.Tree
-	vmCount, groupCount            int
+	// vmOwners and groupOwners have the tenant of each id. holders has the VM for each pool or floating address and its tenant,
+	// and ranged for each tenant and address in its ranges.
+	vmOwners, groupOwners, holders, ranged cow.Tree
+	rangedCount                            int
+	vmCount, groupCount                    int
 
 	imageUses      cow.Map[string, int]
 	seconded       cow.Set[tenantVM] // the VMs whose Second is not zero

@@ -20,7 +20,7 @@ func (s *View) VM(owner id.Tenant, ref model.VMRef) *model.VM {
 
 // VMAt returns the tenant's VM that has the address, or nil.
 func (s *View) VMAt(owner id.Tenant, addr policy.Addr) *model.VM {
-	if v := s.TenantOrNone(owner).VM(s.HolderID(owner, addr)); v != nil && v.Addr == addr {
+	if v := s.HolderIn(owner, addr); v != nil && v.Addr == addr {
 		return v
 	}
 	return nil
