@@ -33,7 +33,7 @@ func (v *view) byName(r *record.Rule, f *flow) bool {
 	if packet.Asks != 0 && packet.isFrom(f.initiator) && r.PeerGroup.Covers(packet.Asks) {
 		return true
 	}
-	if f.responder.vm != 0 || !covers(r, f) || packet.Asks != 0 {
+	if f.responder.vm != 0 || !covers(r, f) || packet.Asks != 0 || r.PeerGroup.IsWildcard() && isPrivate(f.responder.addr) {
 		return false
 	}
 	earliest, latest := packet.flowBegan(f.initiator)

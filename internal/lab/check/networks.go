@@ -8,6 +8,11 @@ import (
 
 var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
 
+func isPrivate(addr record.Addr) bool {
+	ip := netip.AddrFrom4([4]byte{byte(addr >> 24), byte(addr >> 16), byte(addr >> 8), byte(addr)})
+	return ip.IsPrivate() || sharedSpace.Contains(ip)
+}
+
 // networkDuring says in which states the network of a packet's outside end may have been during its flight. A packet between VMs needs none.
 func (w *firewall) networkDuring(f *flight) (mayBeOpen, mayBeClosed bool) {
 	addr := f.Dst
@@ -20,8 +25,7 @@ func (w *firewall) networkDuring(f *flight) (mayBeOpen, mayBeClosed bool) {
 		return true, false
 	}
 	// The newest change that was confirmed before the flight holds at its start, unless a later one does.
-	ip := netip.AddrFrom4([4]byte{byte(addr >> 24), byte(addr >> 16), byte(addr >> 8), byte(addr)})
-	settled := record.NetworkChange{Open: !ip.IsPrivate() && !sharedSpace.Contains(ip)}
+	settled := record.NetworkChange{Open: !isPrivate(addr)}
 	for _, c := range w.rec.Networks {
 		if c.Network.Contains(addr) && c.Confirmed < f.start && c.Version > settled.Version {
 			settled = c

@@ -11,19 +11,19 @@ func holds(ranges []*record.Rule, a record.Addr) bool {
 }
 
 // againstRanges reports whether the tenant's ranges deny a flow's packet at a step, and whether they hide the resolver that it asks.
-// No address in one is the outside, and no packet from the outside goes straight to one.
+// No address in one is the outside, and no packet from the outside goes straight to one. What goes to a NAT address instead can only answer.
 func (v *view) againstRanges(f *flow, k step) (denied, hidesResolver bool, next step) {
 	ranges, next := v.rules(record.Ranges, k)
-	if len(ranges) == 0 {
+	p := v.packet
+	if len(ranges) == 0 && !p.ToNAT {
 		return false, false, next
 	}
-	p := v.packet
 	if p.Asks != 0 && p.isFrom(f.initiator) {
 		return false, holds(ranges, f.responder.addr), next
 	}
 	isOutside := func(e end) bool { return e.vm == 0 && holds(ranges, e.addr) }
 	straight := p.From == 0 && p.Floating == 0 && !p.ToNAT && holds(ranges, p.Dst)
-	return straight || isOutside(f.initiator) || isOutside(f.responder), false, next
+	return straight || p.ToNAT && f.initiator.vm == 0 || isOutside(f.initiator) || isOutside(f.responder), false, next
 }
 
 // space is the tenant within which a binding's address must have one owner, or zero if that holds for the whole cloud.

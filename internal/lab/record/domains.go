@@ -35,6 +35,9 @@ func (g Group) Covers(n Name) bool {
 	return n != 0 && (pattern == n.String() || isWildcard && strings.HasSuffix(n.String(), suffix))
 }
 
+// IsWildcard reports whether such a pattern has one. No private address is opened by that.
+func (g Group) IsWildcard() bool { return strings.HasPrefix(Name(g).String(), "*") }
+
 // Query makes a Send a VM's question to the resolver at its Dst. It is delivered if the VM's host passes it on, and the VM then has its answer.
 type Query struct {
 	Asks Name

@@ -26,13 +26,18 @@ const nameServer = outside + 46
 // unmade is the id by which a draft has a pattern for which the tenant may have no domain yet.
 func unmade(n record.Name) id.Group { return 0xffffff00 + id.Group(n) }
 
+func newListingOfNames() *listing {
+	l := &listing{names: map[id.Group]string{}, domains: map[id.Group]record.Name{}}
+	for n := record.APIName; n <= record.LastPattern; n++ {
+		l.domains[unmade(n)] = n
+	}
+	return l
+}
+
 // RunDomains simulates one seed in which rules have DNS names, beside a few address lists, and guests look names up.
 func RunDomains(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
-	w.voters, w.fleet, w.lists = pick(w.schedule, 1, 3), 1+w.rng.IntN(6), &listing{names: map[id.Group]string{}, domains: map[id.Group]record.Name{}}
-	for n := record.APIName; n <= record.LastPattern; n++ {
-		w.lists.domains[unmade(n)] = n
-	}
+	w.voters, w.fleet, w.lists = pick(w.schedule, 1, 3), 1+w.rng.IntN(6), newListingOfNames()
 	return w.play(func() {
 		w.every(func() time.Duration { return w.spread(5*time.Millisecond, time.Second) }, func() bool {
 			if t := pick(w.schedule, w.tenants...); w.chance(0.1) {
@@ -91,11 +96,17 @@ func (w *world) lookUp() {
 	query := call
 	query.Dst, query.Proto, query.SrcPort, query.DstPort = record.Addr(nameServer), record.UDP, uint16(len(w.sent)), policy.DNSPort
 	query.Query = record.Query{Asks: 1 + record.Name(w.rng.IntN(int(record.LastName))), Gives: call.Dst, Seconds: pick[uint16](s, 1, 3, 10)}
+	if w.ranges != nil {
+		query.Dst, call.Dst = record.Addr(shadowedNameServer), record.Addr(w.drawOutside())
+		query.Gives = call.Dst
+	}
 	w.emit(query)
 	for _, wait := range []time.Duration{time.Microsecond, w.spread(time.Millisecond, 15*time.Second)} {
 		w.after(wait, func() {
 			call.Proto, call.SrcPort, call.DstPort = pick(s, record.TCP, record.UDP), uint16(tunnelPort+1+len(w.sent)), pick[uint16](s, lowPort, highPort)
-			w.emit(call)
+			if call.Dst != call.Src {
+				w.emit(call)
+			}
 		})
 	}
 }

@@ -187,6 +187,7 @@ func (m *machine) holds(t id.Tenant) bool {
 }
 
 func (m *machine) plug(g *guest) {
+	m.noteTwins(g)
 	g.port = m.filter.Plug(g.Spec, func(b []byte) { m.arrived(g.ID, b) })
 }
 

@@ -55,6 +55,9 @@ func (w *world) places() []policy.Prefix {
 	if w.lists.domains != nil {
 		all = append(all, nameServer.Network(32))
 	}
+	if w.ranges != nil {
+		all = append(all, shadowedNameServer.Network(32), (firstController + 1).Network(32), (firstMachine + 1).Network(32))
+	}
 	return all
 }
 

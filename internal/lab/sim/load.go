@@ -89,6 +89,8 @@ func (w *world) drawRule(t *tenant) policy.Rule {
 	switch {
 	case w.chance(0.4):
 		r.Peer = pick(s, t.groups...)
+	case w.ranges != nil && w.chance(0.4):
+		r.CIDR = pick(s, officeRange, pick(s, sharedRanges...))
 	case w.chance(0.2):
 		r.CIDR = policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
 	case w.natAddrs > 0 && w.chance(0.4):
@@ -121,6 +123,9 @@ func (w *world) send(t *tenant, d draft) {
 }
 
 func (w *world) created(vm *model.VM, groups []model.GroupRef) []record.Edit {
+	if vm.Ranged {
+		w.ranges.inRange[vm.ID] = true
+	}
 	w.owners[vm.Addr] = append(w.owners[vm.Addr], vm.ID)
 	edits := []record.Edit{{Op: record.CreateVM, VM: record.VM(vm.ID), Addr: record.Addr(vm.Addr), Host: record.Host(vm.Host)}}
 	for _, g := range groups {
@@ -241,6 +246,10 @@ func (w *world) revoke(t *tenant, g id.Group, r policy.Rule) {
 }
 
 func (w *world) createVM(t *tenant) {
+	w.send(t, draft{edits: []change.Edit{{CreateVM: w.drawVM(t)}}})
+}
+
+func (w *world) drawVM(t *tenant) *change.CreateVM {
 	create := &change.CreateVM{}
 	if w.live != nil {
 		create.Image = guestImage
@@ -248,7 +257,8 @@ func (w *world) createVM(t *tenant) {
 	for _, g := range some(w.schedule, 1+w.rng.IntN(2), t.groups) {
 		create.Groups = append(create.Groups, model.GroupRef{ID: g})
 	}
-	w.send(t, draft{edits: []change.Edit{{CreateVM: create}}})
+	w.chooseAddress(t, create)
+	return create
 }
 
 // read asks any controller for a group's rules.
@@ -288,6 +298,9 @@ func final(s *store.View, t *tenant) record.Final {
 	}
 	for b := range s.Blocks(t.id, model.BlockKey{}) {
 		facts = append(facts, recordBlock(record.AddRule, b.Flows))
+	}
+	for _, r := range s.TenantOrNone(t.id).Ranges {
+		facts = append(facts, recordRange(record.AddRule, r))
 	}
 	return record.Final{Tenant: record.Tenant(t.id), Facts: facts}
 }

@@ -123,6 +123,12 @@ func (m *machine) checkAnswer(t id.Tenant, name names.Name, a policy.Addr) {
 	w := m.w
 	w.saw(NameFromBook)
 	holder := w.truth.Holder(a)
+	if bound, _ := m.filter.VMAt(t, a); w.ranges != nil && w.ranges.inRange[bound.ID] {
+		// One change may pass such an address on, so only its confirmation bounds what a host says.
+		if holder = w.truth.VMAt(t, a); holder == nil || w.truth.EnforcedUpTo(t) < holder.Placed {
+			return
+		}
+	}
 	if holder == nil || w.truth.Ledger().Held() || m.wildUntil > w.now {
 		return
 	}

@@ -15,6 +15,9 @@ var office = policy.Prefix{Addr: 192<<24 | 168<<16 | 7<<8, Bits: 24}
 
 // drawOutside gives an address beyond the pools.
 func (w *world) drawOutside() policy.Addr {
+	if w.ranges != nil && w.chance(0.4) {
+		return w.drawContested()
+	}
 	if len(w.rec.Networks) > 0 && w.chance(0.3) {
 		return office.Addr + 1
 	}

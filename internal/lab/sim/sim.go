@@ -71,6 +71,7 @@ type world struct {
 	demands     map[id.Tenant]demand
 	live        *liveMoves
 	lists       *listing
+	ranges      *ranging
 	// natAddrs counts the NAT addresses that hosts have had. It stays zero in a run whose hosts do not masquerade.
 	natAddrs policy.Addr
 	// natLeft says when each former one was last a filter's.
@@ -289,6 +290,7 @@ func (w *world) found() {
 	if w.halted {
 		return
 	}
+	w.foundRanges()
 	for range 1 << (32 - w.pool.Bits) {
 		t := pick(w.schedule, w.tenants...)
 		var d draft

@@ -114,7 +114,11 @@ func (w *world) emit(p probe) {
 		m.resolve(p)
 		return
 	}
-	b := packet.Probe{Header: header(&p.Send), Tag: uint64(p.Tag)}.Append(nil)
+	h := header(&p.Send)
+	if p.ToNAT {
+		w.atNAT(&p, &h)
+	}
+	b := packet.Probe{Header: h, Tag: uint64(p.Tag)}.Append(nil)
 	if p.From == 0 {
 		m.filter.FromUplink(m.filter.AsFromAHost(b))
 	} else {
@@ -229,17 +233,20 @@ func (m *machine) arrived(vm id.VM, b []byte) {
 		w.worked[w.rng.IntN(remembered)] = p
 	}
 	w.notePublicCall(p)
+	if p.ToNAT && w.rangesOf(p.tenant).Contain(policy.Addr(p.Dst)) {
+		w.saw(AnsweredByNAT)
+	}
 	if vm == 0 && floatingPool.Contains(policy.Addr(p.Dst)) {
 		w.turnBack(p, b)
-		return
-	}
-	if w.chance(0.4) {
 		return
 	}
 	answer := probe{at: m, tenant: p.tenant, Send: record.Send{
 		From: record.VM(vm), To: p.From, Src: p.Dst, Dst: p.Src, SrcPort: p.DstPort, DstPort: p.SrcPort, Proto: p.Proto, Role: record.Replies, Floating: p.Floating,
 		Masqueraded: p.Masqueraded,
 	}}
+	if m.aimAtNAT(&answer, b); w.chance(0.4) {
+		return
+	}
 	switch {
 	case p.Proto != record.TCP:
 		if p.Role == record.Replies {
