@@ -39,6 +39,8 @@ const (
 	blocksKey
 	listKey
 	sequelsKey
+	rangesKey
+	rangedAddressKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -59,7 +61,7 @@ func VM(t id.Tenant, v id.VM) Key { return Key{kind: vmKey, tenant: t, number: u
 // Quarantines finds changes to those of a whole tenant.
 func Quarantines(t id.Tenant) Key { return Key{kind: quarantineKey, tenant: t} }
 
-// Address finds when an address changed hands.
+// Address finds when a pool's address changed hands.
 func Address(a policy.Addr) Key { return Key{kind: addressKey, number: uint64(a)} }
 
 // Sequels finds all that a tenant's trail does not show: see Record.IsSequel. Those from before release 0.6.0 lack the key.
@@ -137,6 +139,9 @@ func eachKey(r *model.Record, add func(Key)) {
 	for i := range r.Lists {
 		add(entriesOf(t, r.Lists[i].ID))
 	}
+	if r.Ranges != nil {
+		add(rangesOf(t))
+	}
 	for _, v := range r.Concerns {
 		add(VM(t, v))
 	}
@@ -146,7 +151,11 @@ func eachKey(r *model.Record, add func(Key)) {
 		was, now := cmp.Or(v.Before, &noVM), cmp.Or(v.After, &noVM)
 		add(VM(t, v.ID))
 		changed(was.Name, now.Name, func(name string) { add(nameKey(vmNameKey, t, name)) })
-		changed(was.Addr, now.Addr, address)
+		if was.Ranged || now.Ranged {
+			changed(was.Addr, now.Addr, func(a policy.Addr) { add(RangedAddress(t, a)) })
+		} else {
+			changed(was.Addr, now.Addr, address)
+		}
 		changed(was.Floating, now.Floating, address)
 		for _, groups := range [...][]model.NamedGroup{v.Joined, v.Left} {
 			for _, g := range groups {

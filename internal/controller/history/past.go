@@ -150,7 +150,7 @@ func (p *Past) VM(ctx context.Context, t id.Tenant, ref model.VMRef) *model.VM {
 	if f == nil || p.Err != nil {
 		return nil
 	}
-	return &model.VM{ID: ref.ID, Tenant: t, Name: f.Name, Addr: f.Addr, Floating: f.Floating, Groups: f.Groups, Quarantines: f.Quarantines, Stopped: f.Stopped}
+	return &model.VM{ID: ref.ID, Tenant: t, Name: f.Name, Addr: f.Addr, Floating: f.Floating, Groups: f.Groups, Quarantines: f.Quarantines, Stopped: f.Stopped, Ranged: f.Ranged}
 }
 
 // changeOf gives nil for a record that only Concerns the VM.
@@ -163,7 +163,7 @@ func changeOf(r *model.Record, v id.VM) *model.VMChange {
 
 // FormerHolder returns the VM of a record that had an address before it, or zero.
 func FormerHolder(r *model.Record, a policy.Addr) id.VM {
-	return vmThatWas(r, func(f *model.VMFacts) bool { return f.Addr == a || f.Floating == a })
+	return vmThatWas(r, func(f *model.VMFacts) bool { return f.PoolAddr() == a || f.Floating == a })
 }
 
 func vmThatWas(r *model.Record, so func(*model.VMFacts) bool) id.VM {
@@ -187,7 +187,7 @@ func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *model.VM)
 		}
 	}, func(r *model.Record) bool {
 		tenant, holder = r.Tenant, FormerHolder(r, a)
-		made := slices.ContainsFunc(r.VMs, func(c model.VMChange) bool { return c.Before == nil && c.After.Addr == a })
+		made := slices.ContainsFunc(r.VMs, func(c model.VMChange) bool { return c.Before == nil && c.After.PoolAddr() == a })
 		if holder == 0 && (made || slices.Contains(r.Taken, a)) {
 			tenant = id.Fleet
 		}

@@ -33,7 +33,8 @@ func (q *question) secondFlight(holder *model.VM) *question {
 func (q *question) judgeArrival(out *client.Explanation) {
 	in := q.arrival.judge()
 	out.Ingress = in.Ingress
-	if !in.Egress.Allowed && !q.arrival.from.masqueraded { // The operator has closed the caller's floating address.
+	// The operator may have closed the caller's floating address, or a range may hold the address that it shows.
+	if !in.Egress.Allowed && (!q.arrival.from.masqueraded || q.inRange(q.arrival.from.addr)) {
 		out.Ingress.Allowed, out.Ingress.Reason, out.Ingress.Matches = false, in.Egress.Reason, nil
 	}
 }

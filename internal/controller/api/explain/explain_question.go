@@ -85,16 +85,20 @@ func (q *question) owns(addr policy.Addr) bool {
 	return f != nil && f.Tenant == q.tenant
 }
 
+func (q *question) inRange(addr policy.Addr) bool {
+	return q.st.TenantOrNone(q.tenant).Ranges.Contain(addr)
+}
+
 // followFloating puts VMs in place of their floating addresses.
 // It reports whether either end is the tenant's.
 func (q *question) followFloating() bool {
-	if v := q.st.Holder(q.from.addr); v != nil && q.owns(q.from.addr) {
+	if v := q.st.Holder(q.from.addr); v != nil && q.from.vm == nil && q.owns(q.from.addr) {
 		if q.to.vm == nil {
 			q.via = q.from.addr
 		}
 		q.from = end{vm: v, addr: v.Addr}
 	}
-	if v := q.st.Holder(q.to.addr); v != nil && q.owns(q.to.addr) {
+	if v := q.st.Holder(q.to.addr); v != nil && q.to.vm == nil && q.owns(q.to.addr) && (q.from.vm == nil || !q.inRange(q.to.addr)) {
 		if q.from.vm == nil {
 			q.via, q.to = q.to.addr, end{vm: v, addr: v.Addr}
 		} else {

@@ -133,6 +133,10 @@ func (q *question) outsider(d policy.Direction, self end) (allowed bool, reason 
 	}
 	addr := self.addr
 	switch v := q.st.Holder(addr); {
+	case q.inRange(addr):
+		return false, fmt.Sprintf("%s is in one of the tenant's ranges, so it is never the outside, and none of the tenant's VMs has it", addr)
+	case d == policy.Egress && q.to.vm != nil && q.to.vm.Ranged && q.to.vm.Floating == 0:
+		return false, fmt.Sprintf("%s has its address in one of the tenant's ranges, so the outside reaches it only by a floating address, and it has none", q.to)
 	case self.masqueraded && nat.Carries(q.proto, q.port):
 		return true, "VMs with no floating address call from there, each by its own rules"
 	case !q.owns(addr):

@@ -69,7 +69,7 @@ func addressOwnerAt(ctx context.Context, s *frame.Server, moment string, a polic
 			holder.Name = cmp.Or(past.VM(ctx, tenant, model.VMRef{ID: holder.ID}), holder).Name
 		}
 		owner := &out.Body
-		owner.Tenant, owner.Floating = client.TenantID(tenant.String()), holder == nil || holder.Addr != a
+		owner.Tenant, owner.Floating = client.TenantID(tenant.String()), holder == nil || holder.Floating == a || holder.Addr != a
 		if holder != nil {
 			owner.VM, owner.VMName = client.VMID(holder.ID.String()), holder.Name
 		}
@@ -91,7 +91,7 @@ func nameOfDeleted(ctx context.Context, v *history.View, tenant id.Tenant) (stri
 	return cmp.Or(last, &model.Record{}).Deleted, err
 }
 
-const pastCovers = "This goes by the rules, address lists, blocks, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
+const pastCovers = "This goes by the rules, address lists, blocks, ranges, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
 
 // explainAt answers a question that lacks its state and its ends.
 func (s routes) explainAt(ctx context.Context, moment string, q question, from, to string) (*frame.Reply[client.Explanation], error) {
@@ -99,7 +99,7 @@ func (s routes) explainAt(ctx context.Context, moment string, q question, from, 
 	keys := []history.Key{history.Tenant(q.tenant), history.Tenant(id.Fleet), history.Machines} // pools are the operators'
 	return out, lookBack(ctx, s.Server, moment, keys, func(ctx context.Context, v *history.View, past *history.Past, at model.Time) (err error) {
 		e := excerpt{past, model.Excerpt{Version: past.Version, Groups: map[id.Group]*model.Group{}, Ends: map[id.Group][]model.RuleEnd{}}}
-		e.Tenant = model.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant)}
+		e.Tenant = model.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant), Ranges: past.Ranges(ctx, q.tenant)}
 		if q.from, err = e.addEnd(ctx, "from", from); err != nil {
 			return err
 		}
@@ -193,6 +193,12 @@ func (e *excerpt) addEnd(ctx context.Context, field, ref string) (end, error) {
 		return end{vm: v, addr: v.Addr}, nil
 	}
 	a := policy.AddrFrom(parsed)
+	if e.Tenant.Ranges.Contain(a) {
+		if v := e.past.RangedVM(ctx, e.Tenant.ID, a); v != nil {
+			e.addVM(ctx, v)
+			return end{vm: v, addr: a}, nil
+		}
+	}
 	tenant, v := e.past.Holder(ctx, a)
 	if tenant != e.Tenant.ID {
 		return end{addr: a}, nil

@@ -106,7 +106,7 @@ func (q *search) inFleet(st *store.View) {
 
 func (q *search) inTenant(st *store.View, t model.Tenant) {
 	v := st.VM(t.ID, view.VMRef(q.text))
-	if holder := st.Holder(q.addr); holder != nil && holder.Tenant == t.ID {
+	if holder := st.HolderIn(t.ID, q.addr); holder != nil {
 		v = holder
 	} else if f := st.FindFloating(q.addr); f != nil && f.Tenant == t.ID {
 		q.exact = append(q.exact, client.Hit{Kind: client.KindFloating, ID: q.text, Name: q.text, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: q.text})

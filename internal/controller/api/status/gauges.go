@@ -147,7 +147,7 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("vms_failed", "VMs that are to run, and that their hosts cannot start.", float64(counts.VMsFailed), nil)
 	gauge("vm_expiry_overdue_seconds", "How long ago the most overdue VM was to end, of those that no operator holds.", overdue.Seconds(), nil)
 	gauge("rules", "Rules.", float64(counts.Rules), nil)
-	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
+	for use, n := range map[string]int{"used": counts.VMs - counts.RangedVMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})
 	}
 	if g.withheld { // the labels of the rest would tell of hosts

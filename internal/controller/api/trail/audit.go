@@ -268,7 +268,13 @@ func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRan
 		if err != nil {
 			return f, err
 		}
-		f.keys, f.want.Address = append(f.keys, history.Address(a)), a.String()
+		key := history.RangedAddress(c.Tenant, a)
+		if inRange, err := v.Last(ctx, key); err != nil {
+			return f, err
+		} else if inRange == nil {
+			key = history.Address(a)
+		}
+		f.keys, f.want.Address = append(f.keys, key), a.String()
 	}
 	if token, isID := id.ParseAPIToken(in.Token); isID { // taken on trust, since the token may be revoked
 		f.keys, f.token = slices.Insert(f.keys, 0, history.Token(token)), view.TokenID(token)

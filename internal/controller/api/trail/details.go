@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // summarised is how many details an entry's summary spells out.
@@ -33,6 +34,13 @@ func describeRecord(cal model.Calendar, r *model.Record, operator bool, keep fun
 	for _, a := range r.Taken {
 		all.add(client.AuditDetail{Address: a.String()}, "take_address", "take floating address %s", a)
 	}
+	r.Ranges.Walk(func(network policy.Prefix, by int) {
+		if about := (client.AuditDetail{Name: network.String()}); by > 0 {
+			all.add(about, "add_range", "add range %s", network)
+		} else {
+			all.add(about, "remove_range", "remove range %s", network)
+		}
+	})
 	for i := range r.Lists {
 		all.list(&r.Lists[i])
 	}
