@@ -135,5 +135,5 @@ func (e Edit) replacesList() bool {
 
 func (e Edit) onlyRevokes() bool {
 	return e.RemoveRule != nil || e.RemoveMember != nil || e.Quarantine != nil || e.AddBlocks != nil || e.SuspendTenant != nil ||
-		e.DeleteGroup != "" || e.DeleteAddressList != nil || e.DeleteVM != "" || e.StopVM != "" || e.DetachAddress != "" || e.ReleaseAddress != ""
+		e.DeleteGroup != "" || e.DeleteAddressList != nil || e.AddRange != "" || e.DeleteVM != "" || e.StopVM != "" || e.DetachAddress != "" || e.ReleaseAddress != ""
 }

@@ -28,6 +28,7 @@ type Preview struct {
 	Lifts        []string `json:"lifts,omitempty" doc:"Those that would end. Another may still cut the same VMs off."`
 	Attaches     []string `json:"attaches,omitempty" doc:"Floating addresses that would begin to lead to a VM."`
 	Detaches     []string `json:"detaches,omitempty" doc:"Those that would cease to."`
+	Ranges       []string `json:"ranges,omitempty" doc:"Those that would be added or removed, and what that does to access."`
 	AddressLists []string `json:"address_lists,omitempty" doc:"What would become of each list that differs. Opens and closes have the rules that name it."`
 	Partial      bool     `json:"partial,omitempty" doc:"The change does more than there is room to list."`
 }

@@ -53,6 +53,9 @@ type Edit struct {
 	PutAddressList    *PutAddressList    `json:"put_address_list,omitempty"`
 	DeleteAddressList *DeleteAddressList `json:"delete_address_list,omitempty"`
 
+	AddRange    string `json:"add_range,omitempty" doc:"A private network for the tenant's own VMs. No rule then reaches the outside at those addresses."`
+	RemoveRange string `json:"remove_range,omitempty" doc:"Its VMs must be deleted, or lie in another range, by the end of the change."`
+
 	Force        bool            `json:"force,omitempty" doc:"With stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
 	IfQuarantine *SeenQuarantine `json:"if_quarantine,omitempty" doc:"With lift_quarantine or resume_tenant: the change is refused unless its target still has this quarantine or suspension."`
 	IfTaken      *time.Time      `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`

@@ -177,6 +177,7 @@ type Plan struct {
 	Blocks       []string `json:"blocks,omitempty" doc:"Blocks that would be added, or given another end."`
 	Unblocks     []string `json:"unblocks,omitempty" doc:"Blocks that the tenant's own set would lose, or that would end sooner."`
 	Replaces     []string `json:"replaces,omitempty" doc:"Rules and blocks that would be given another end or description, each as it now is."`
+	Ranges       []string `json:"ranges,omitempty" doc:"Those that would be added or removed, and what that does to access."`
 	AddressLists []string `json:"address_lists,omitempty" doc:"What would become of each list that differs. Opens and closes have the rules that name it."`
 	Edits        int      `json:"edits" doc:"Zero if the tenant already matches the file."`
 }

@@ -28,7 +28,7 @@ type AuditEntry struct {
 
 // AuditDetail is one effect of a write, with the names of its time.
 type AuditDetail struct {
-	Action    string    `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,set_rule_expiry,add_block,update_block,remove_block,create_address_list,update_address_list,delete_address_list,create_rule_set,delete_rule_set,add_to_rule_set,remove_from_rule_set,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,rescue_vm,unrescue_vm,move_vm,update_vm,resize_vm,relabel_vm,erase_disk,grow_disk,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine,resume,suspend_tenant,resume_tenant,create_tenant,update_tenant,delete_tenant,create_host,update_host,delete_host,create_token,update_token,delete_token,create_image,update_image,delete_image,create_controller,update_controller,delete_controller,create_network,update_network,delete_network,create_limits,update_limits,delete_limits,create_quota,update_quota,delete_quota,create_repository,update_repository,delete_repository,create_certificate,update_certificate,delete_certificate"`
+	Action    string    `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,set_rule_expiry,add_block,update_block,remove_block,create_address_list,update_address_list,delete_address_list,add_range,remove_range,create_rule_set,delete_rule_set,add_to_rule_set,remove_from_rule_set,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,rescue_vm,unrescue_vm,move_vm,update_vm,resize_vm,relabel_vm,erase_disk,grow_disk,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine,resume,suspend_tenant,resume_tenant,create_tenant,update_tenant,delete_tenant,create_host,update_host,delete_host,create_token,update_token,delete_token,create_image,update_image,delete_image,create_controller,update_controller,delete_controller,create_network,update_network,delete_network,create_limits,update_limits,delete_limits,create_quota,update_quota,delete_quota,create_repository,update_repository,delete_repository,create_certificate,update_certificate,delete_certificate"`
 	Text      string    `json:"text" doc:"The same in words."`
 	Group     GroupID   `json:"group,omitempty"`
 	GroupName string    `json:"group_name,omitempty"`
@@ -43,7 +43,7 @@ type AuditDetail struct {
 	AddressList *ListChange `json:"address_list,omitempty"`
 
 	ID     string       `json:"id,omitempty" doc:"Of the tenant, host or token that the action names."`
-	Name   string       `json:"name,omitempty" doc:"Of the tenant, host, token, image, controller or network that the action names."`
+	Name   string       `json:"name,omitempty" doc:"Of the tenant, host, token, image, controller, network or range that the action names."`
 	Values []AuditValue `json:"values,omitempty" doc:"The values that it altered. Entries from before release 0.4.0 have none."`
 }
 

@@ -16,6 +16,7 @@ type Tenant struct {
 	Created time.Time `json:"created"`
 
 	Labels      map[string]string `json:"labels,omitempty" doc:"The operator sets them, and usage reports them."`
+	Ranges      []string          `json:"ranges,omitempty" doc:"Its own networks. If it has any, its new VMs get their addresses from them."`
 	QuotaETag   string            `json:"quota_etag" doc:"Send this in If-Match, to alter the quota only if it is still the same."`
 	Quarantines []Quarantine      `json:"quarantines,omitempty" doc:"Those of the whole tenant."`
 	Suspension  *Suspension       `json:"suspension,omitempty" doc:"It is listed among the quarantines too."`
@@ -38,6 +39,7 @@ type Quota struct {
 	AddressLists    *int `json:"address_lists,omitempty"`
 	ListEntries     *int `json:"list_entries,omitempty" doc:"In all its address lists together."`
 	DNSNames        *int `json:"dns_names,omitempty" doc:"The different names and wildcards in all its rules."`
+	Ranges          *int `json:"ranges,omitempty"`
 	Floating        *int `json:"floating_addresses,omitempty"`
 	TextMiB         *int `json:"text_mib,omitempty" doc:"The labels, SSH keys and user data of all its VMs."`
 }
@@ -60,6 +62,7 @@ type Usage struct {
 	AddressLists int `json:"address_lists"`
 	ListEntries  int `json:"list_entries"`
 	DNSNames     int `json:"dns_names"`
+	Ranges       int `json:"ranges"`
 }
 
 // TenantSpec describes a new tenant.
@@ -67,6 +70,7 @@ type TenantSpec struct {
 	Name   string            `json:"name"`
 	Quota  Quota             `json:"quota,omitzero"`
 	Labels map[string]string `json:"labels,omitempty"`
+	Ranges []string          `json:"ranges,omitempty" doc:"Private networks for its own VMs. With none, they get their addresses from the pools."`
 }
 
 // TenantPatch alters a tenant's labels, and keeps those that it does not name.

@@ -91,6 +91,7 @@ type VMSpec struct {
 	FromSnapshot SnapshotID        `json:"from_snapshot,omitempty" doc:"In place of an image: a snapshot to make its disk of."`
 	SSHKeys      []string          `json:"ssh_keys,omitempty" doc:"Public keys, or whole files of them: OpenSSH, RFC 4716 or PEM."`
 	UserData     string            `json:"user_data,omitempty" doc:"For cloud-init: text, or base64 of text, bytes or gzip."`
+	Address      string            `json:"address,omitempty" doc:"In one of the tenant's ranges. It may be that of a VM which the same change deletes. Absent means any."`
 	Zone         string            `json:"zone,omitempty" doc:"The zone that it must be in. Absent means any."`
 	SpreadGroup  string            `json:"spread_group,omitempty" doc:"A name of your choice. VMs that have the same one never share a host."`
 	SpreadOver   SpreadOver        `json:"spread_over,omitempty" enum:"hosts,zones" doc:"With zones, they never share a zone either. Absent means hosts. All the VMs of a group must say the same."`

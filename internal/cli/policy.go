@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -79,7 +80,7 @@ func (s *Session) plan(file, ifMatch string) error {
 		for _, name := range plan.Deletes {
 			t.Row("delete", name)
 		}
-		for _, line := range plan.AddressLists {
+		for _, line := range slices.Concat(plan.Ranges, plan.AddressLists) {
 			t.Line("%s", line)
 		}
 		for _, a := range plan.Closes {
@@ -101,7 +102,7 @@ func (s *Session) plan(file, ifMatch string) error {
 		case plan.Edits == 0:
 			t.Line("the tenant already matches the file")
 			return
-		case len(plan.Opens)+len(plan.Closes)+len(plan.Blocks)+len(plan.Unblocks) == 0:
+		case len(plan.Opens)+len(plan.Closes)+len(plan.Blocks)+len(plan.Unblocks)+len(plan.Ranges) == 0:
 			t.Line("no access would open or close")
 		}
 		t.Line("nothing was changed; to apply exactly this, use --if-match %s", bareETag(plan.ETag))

@@ -51,7 +51,7 @@ func New(more ...func(root *cobra.Command)) *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	section(tenantSection, "Within a tenant:", vmCommand(), zoneCommand(), diskCommand(), snapshotCommand(), floatingCommand(), groupCommand(), ruleCommand(), ruleSetCommand(), addressListCommand(), blockCommand(), memberCommand(), applyCommand(), exportCommand(),
+	section(tenantSection, "Within a tenant:", vmCommand(), zoneCommand(), diskCommand(), snapshotCommand(), floatingCommand(), rangeCommand(), groupCommand(), ruleCommand(), ruleSetCommand(), addressListCommand(), blockCommand(), memberCommand(), applyCommand(), exportCommand(),
 		explainCommand(), searchCommand(), auditCommand(), eventsCommand(), usageCommand(), waitCommand(), tokenCommand(), loginCommand(), logoutCommand(), webConsoleCommand(), rawCommand())
 	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), networkCommand(), ownerCommand(), reviewCommand(), imageCommand(), repositoryCommand(), defaultQuotaCommand(), defaultLimitsCommand(), apiCertificateCommand(), signInCommand(), clockCommand())
 	for _, add := range more {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,14 +14,16 @@ import (
 
 func tenantCommand() *cobra.Command {
 	var given labels
+	var ranges []string
 	create := Command("create NAME", "Create a tenant, closed to ingress and open to egress", func(s *Session, args []string) error {
 		values, err := given.values()
 		if err != nil {
 			return err
 		}
-		return s.printTenant(s.Client.CreateTenant(s.Context(), client.TenantSpec{Name: args[0], Quota: quotaOf(s.Command), Labels: values}))
+		return s.printTenant(s.Client.CreateTenant(s.Context(), client.TenantSpec{Name: args[0], Quota: quotaOf(s.Command), Labels: values, Ranges: ranges}))
 	})
 	create.Flags().VarP(&given, "label", "l", "labels, as key=value")
+	create.Flags().StringSliceVar(&ranges, "range", nil, "a private `network` for its own VMs (default: they use the pools)")
 	quota := Command("quota TENANT", "Alter a tenant's quota", func(s *Session, args []string) error {
 		q := quotaOf(s.Command)
 		if q == (client.Quota{}) {
@@ -79,6 +82,7 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 		{"address-lists", "address lists", &q.AddressLists, u.AddressLists},
 		{"list-entries", "entries in all its address lists", &q.ListEntries, u.ListEntries},
 		{"dns-names", "DNS names in its rules", &q.DNSNames, u.DNSNames},
+		{"ranges", "ranges of its own", &q.Ranges, u.Ranges},
 		{"floating", "floating addresses", &q.Floating, u.Floating},
 		{"text-mib", "MiB of VMs' labels, SSH keys and user data", &q.TextMiB, u.TextMiB},
 		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},
@@ -104,6 +108,9 @@ func (s *Session) printTenant(tenant *client.Tenant, err error) error {
 		t.Line("tenant %s (%s)", tenant.Name, tenant.ID)
 		if len(tenant.Labels) > 0 {
 			t.Line("labels %s", labelText(tenant.Labels))
+		}
+		if len(tenant.Ranges) > 0 {
+			t.Line("addresses from %s", strings.Join(tenant.Ranges, ", "))
 		}
 		if len(tenant.Quarantines) > 0 {
 			t.Line("cut off by %s", quarantineText(tenant.Quarantines))

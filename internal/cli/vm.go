@@ -101,6 +101,7 @@ func vmCreate() *cobra.Command {
 	f.StringVar((*string)(&spec.FromSnapshot), "from-snapshot", "", "a `snapshot` to make its disk of, in place of an image")
 	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys: OpenSSH, RFC 4716 or PEM")
 	f.StringVar(&userDataFile, "user-data", "", "a `file` for cloud-init, which may be in gzip or base64")
+	f.StringVar(&spec.Address, "address", "", "its address, in one of the tenant's ranges (default: any)")
 	f.StringVar(&spec.Zone, "zone", "", "the zone that it must be in (default: any)")
 	f.StringVar(&spec.SpreadGroup, "spread-group", "", "a `name` of your choice; VMs that have the same one never share a host")
 	f.StringVar((*string)(&spec.SpreadOver), "spread-over", "", spreadOverUsage)

@@ -34,6 +34,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"put_rule_set", e.PutRuleSet != nil}, {"delete_rule_set", e.DeleteRuleSet != nil},
 		{"add_blocks", e.AddBlocks != nil}, {"remove_blocks", e.RemoveBlocks != nil}, {"set_blocks", e.SetBlocks != nil},
 		{"put_address_list", e.PutAddressList != nil}, {"delete_address_list", e.DeleteAddressList != nil},
+		{"add_range", e.AddRange != ""}, {"remove_range", e.RemoveRange != ""},
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
@@ -107,6 +108,12 @@ func (c *Compiler) Compile(e *client.Edit, edits *[]change.Edit) (kind string, e
 		err = compilePutList(e.PutAddressList, &out)
 	case e.DeleteAddressList != nil:
 		err = compileDeleteList(e.DeleteAddressList, &out)
+	case e.AddRange != "":
+		out.AddRange = new(policy.Prefix)
+		*out.AddRange, err = Range("cidr", e.AddRange)
+	case e.RemoveRange != "":
+		out.RemoveRange = new(policy.Prefix)
+		*out.RemoveRange, err = Range("cidr", e.RemoveRange)
 	case e.AddMember != nil:
 		out.AddMember = &change.Member{Group: view.GroupRef(e.AddMember.Group), VM: view.VMRef(e.AddMember.VM)}
 	case e.RemoveMember != nil:
@@ -133,6 +140,9 @@ func (c *Compiler) compileVMEdit(e *client.Edit, out *change.Edit) (err error) {
 	case e.CreateVM != nil:
 		out.CreateVM = compileVM(e.CreateVM)
 		out.CreateVM.Spread, err = compileSpread("spread_over", client.Spread{Group: e.CreateVM.SpreadGroup, Over: e.CreateVM.SpreadOver})
+		if err == nil && e.CreateVM.Address != "" {
+			out.CreateVM.Addr, err = ownAddress(e.CreateVM.Address)
+		}
 		if err == nil {
 			err = c.seeds.clean(out.CreateVM)
 		}

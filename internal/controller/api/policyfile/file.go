@@ -11,6 +11,7 @@
 //	      - ingress tcp/8443 from @partners
 //	address_lists:
 //	  partners: [192.0.2.128/25, 198.51.100.9]
+//	ranges: [10.0.0.0/16]
 //	blocks:
 //	  - 203.0.113.0/24
 //
@@ -35,6 +36,8 @@ type File struct {
 	Groups []Group
 	// Lists is nil if the file does not speak of them.
 	Lists []List
+	// Ranges is nil likewise.
+	Ranges []Range
 	// Blocks is nil if the file has no list of them.
 	Blocks     []client.Block
 	BlocksLine int
@@ -93,7 +96,7 @@ func parse(text string) (*File, *Error) {
 		return nil, wrong(documents[1], "a second document starts here: put all the groups in one")
 	}
 	root := documents[0]
-	top, err := fields(root, "groups", "address_lists", "blocks")
+	top, err := fields(root, "groups", "address_lists", "ranges", "blocks")
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +111,9 @@ func parse(text string) (*File, *Error) {
 	})
 	if lists := top["address_lists"]; lists != nil && err == nil {
 		file.Lists, err = parseLists(lists)
+	}
+	if list := top["ranges"]; list != nil && err == nil {
+		file.Ranges, err = parseRanges(list)
 	}
 	if list := top["blocks"]; list != nil && err == nil {
 		file.BlocksLine = list.Line

@@ -14,7 +14,7 @@ import (
 // Format writes a file that Parse reads, with the groups in the order given.
 func Format(f *File) string {
 	escaping := func(escaped string) string {
-		return format(f.Groups, escaped) + formatLists(f.Lists, escaped) + formatBlocks(f.Blocks, escaped)
+		return format(f.Groups, escaped) + formatLists(f.Lists, escaped) + formatRanges(f.Ranges) + formatBlocks(f.Blocks, escaped)
 	}
 	if text := escaping(""); Marks(text) <= MaxMarks {
 		return text

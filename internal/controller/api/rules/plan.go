@@ -201,7 +201,7 @@ func (p *plan) describe(tried trial) client.Plan {
 		out.Closes = append(out.Closes, r.beyond(before, after, &spare)...)
 	}
 	out.Opens, out.Closes = append(out.Opens, words.throughLists(true)...), append(out.Closes, words.throughLists(false)...)
-	out.AddressLists = listLines(tried.Lists)
+	out.AddressLists, out.Ranges = listLines(tried.Lists), rangeLines(tried.Ranges)
 	out.Blocks, out.Unblocks = blockLines(p.current.calendar, tried.Blocks)
 	out.Replaces = words.replaced(tried.Preview)
 	return out

@@ -105,7 +105,7 @@ func (s routes) exportPolicy(ctx context.Context, _ *frame.InTenant) (*view.Tagg
 		for _, l := range p.lists {
 			lists = append(lists, policyfile.List{Name: l.Name, Description: l.Description, Entries: l.Entries})
 		}
-		file = policyfile.Format(&policyfile.File{Groups: groups, Lists: lists, Blocks: blocks})
+		file = policyfile.Format(&policyfile.File{Groups: groups, Lists: lists, Ranges: rangesInFile(p.tenant.Ranges), Blocks: blocks})
 		return nil
 	})
 	return &view.Tagged[client.Policy]{ETag: view.ETag(p.version), Body: client.Policy{File: file, ETag: view.ETag(p.version)}}, err
@@ -132,7 +132,9 @@ func (s routes) makePlan(ctx context.Context, file *policyfile.File, coverOwnVMs
 	}
 	p := &plan{current: current, now: s.Backend.Present().Date(), change: change.Change{Tenant: frame.CallerOf(ctx).Tenant, IfPolicy: current.version, WholePolicy: true}}
 	mayEditBlocks := len(frame.CallerOf(ctx).Token.Groups) == 0
-	return p, s.Labour(ctx, func() error { return cmp.Or(p.reach(file), p.reachBlocks(file, mayEditBlocks, coverOwnVMs)) })
+	return p, s.Labour(ctx, func() error {
+		return cmp.Or(p.reach(file), p.reachRanges(file.Ranges), p.reachBlocks(file, mayEditBlocks, coverOwnVMs))
+	})
 }
 
 func (s routes) planPolicy(ctx context.Context, in *struct {

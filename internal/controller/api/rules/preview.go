@@ -88,8 +88,8 @@ func describePreview(st *store.View, tenant id.Tenant, dry apply.Preview) client
 		ETag: view.ETag(owner.PolicyVersion), Opens: firstLines(after.only), Closes: firstLines(before.only), Blocks: []string{}, Unblocks: []string{},
 		Quarantines: firstLines(after.quarantines), Lifts: firstLines(before.quarantines),
 		Attaches: firstLines(after.addresses), Detaches: firstLines(before.addresses),
-		AddressLists: listLines(dry.Lists),
-		Partial:      after.full() || before.full() || len(dry.Blocks) > previewLines,
+		AddressLists: listLines(dry.Lists), Ranges: rangeLines(dry.Ranges),
+		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,
 	}
 	replaced := p.replaced(dry)
 	blocks, unblocks := blockLines(p.state.Calendar(), firstLines(dry.Blocks))

@@ -39,7 +39,7 @@ func patchOf(q client.Quota) *apply.SetQuotas {
 	return &apply.SetQuotas{
 		Patch: patch, PatchDiskMiB: q.DiskMiB,
 		PatchSnapshots: q.Snapshots, PatchSnapshotMiB: q.SnapshotMiB, PatchBlocks: q.Blocks,
-		PatchLists: q.AddressLists, PatchListEntries: q.ListEntries, PatchDomains: q.DNSNames,
+		PatchLists: q.AddressLists, PatchListEntries: q.ListEntries, PatchDomains: q.DNSNames, PatchRanges: q.Ranges,
 	}
 }
 
@@ -49,6 +49,6 @@ func describeQuota(q model.Quotas) client.Quota {
 		RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
 		Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
 		Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()), Blocks: new(q.BlockLimit()),
-		AddressLists: new(q.ListLimit()), ListEntries: new(q.EntryLimit()), DNSNames: new(q.DomainLimit()),
+		AddressLists: new(q.ListLimit()), ListEntries: new(q.EntryLimit()), DNSNames: new(q.DomainLimit()), Ranges: new(q.RangeLimit()),
 	}
 }

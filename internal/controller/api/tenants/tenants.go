@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/compile"
 	"github.com/palisade-cloud/palisade/internal/controller/api/frame"
 	"github.com/palisade-cloud/palisade/internal/controller/api/view"
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
@@ -15,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 func (s routes) tenantRoutes() {
@@ -62,6 +64,13 @@ func (s routes) createTenant(ctx context.Context, in *struct {
 	if fold.Text(in.Body.Name) == string(client.Self) {
 		return nil, frame.Fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
 	}
+	ranges := make([]policy.Prefix, len(in.Body.Ranges))
+	for i, text := range in.Body.Ranges {
+		var err error
+		if ranges[i], err = compile.Range("ranges", text); err != nil {
+			return nil, err
+		}
+	}
 	var quotas model.Quotas
 	err := s.Read(ctx, func(st *store.View) error {
 		quotas = patchOf(in.Body.Quota).Over(st.DefaultQuotas())
@@ -70,7 +79,7 @@ func (s routes) createTenant(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Submit(ctx, &apply.Command{CreateTenant: &apply.CreateTenant{Name: in.Body.Name, Labels: change.TenantLabelsPatch{Set: in.Body.Labels}, Quotas: &quotas}})
+	result, err := s.Submit(ctx, &apply.Command{CreateTenant: &apply.CreateTenant{Name: in.Body.Name, Labels: change.TenantLabelsPatch{Set: in.Body.Labels}, Quotas: &quotas, Ranges: ranges}})
 	if err != nil {
 		return nil, err
 	}
@@ -150,9 +159,9 @@ func describeTenant(st *store.View, t model.Tenant) client.Tenant {
 	return client.Tenant{
 		ID: client.TenantID(t.ID.String()), Name: t.Name, Labels: t.Labels.Map(), Created: st.Calendar().Date(t.Created).Time(), Quarantines: view.PresentQuarantines(st, t.ID, nil),
 		Suspension: view.PresentSuspension(st, &t), QuotaETag: view.ETag(quotaTag(t.Quotas)),
-		Quota: describeQuota(t.Quotas),
+		Quota: describeQuota(t.Quotas), Ranges: t.Ranges.Texts(),
 		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
 			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB(),
-			AddressLists: len(st.Lists(t.ID)), ListEntries: model.CountEntries(st.Lists(t.ID)), DNSNames: st.DomainCount(t.ID)},
+			AddressLists: len(st.Lists(t.ID)), ListEntries: model.CountEntries(st.Lists(t.ID)), DNSNames: st.DomainCount(t.ID), Ranges: len(t.Ranges)},
 	}
 }

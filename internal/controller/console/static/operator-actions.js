@@ -11,7 +11,7 @@ import { force } from "./vm-actions.js";
 const quotas = {
   vms: "VMs", cpus: "CPUs", memory_mib: "Memory", disk_mib: "Disks", snapshots: "Snapshots", snapshot_mib: "Snapshot data",
   floating_addresses: "Floating addresses", blocks: "Blocks", groups: "Groups", rules: "Rules", address_lists: "Address lists", list_entries: "Entries of address lists",
-  dns_names: "DNS names in rules",
+  dns_names: "DNS names in rules", ranges: "Ranges",
   rules_per_group: "Rules of a group, each way", members_per_group: "Members of a group", groups_per_vm: "Groups of a VM", text_mib: "Labels, keys and user data",
 };
 const usualQuotas = 4;

@@ -27,18 +27,18 @@ function access({ group, members, rule, from, vm, peer, addresses, more_addresse
     addresses && `, by ${addresses.join(", ")}`, more && ` and ${plural(more, "more network")}`)];
 }
 
-export function effects({ opens, closes, blocks, unblocks, replaces = [], quarantines = [], lifts = [], attaches = [], detaches = [], address_lists: lists = [], partial }) {
+export function effects({ opens, closes, blocks, unblocks, replaces = [], quarantines = [], lifts = [], attaches = [], detaches = [], address_lists: lists = [], ranges = [], partial }) {
   const part = (title, look, items, line) =>
     items.length > 0 && el("section", { class: look }, el("h3", {}, title), el("ul", {}, items.map((item) => el("li", {}, line(item)))));
   const [opening, closing] = [[opens, unblocks, lifts, attaches], [closes, blocks, quarantines, detaches]].map((lists) => lists.flat().length > 0);
-  const notes = partial ? ["It does more than there is room to list."] : [
+  const notes = partial ? ["It does more than there is room to list."] : ranges.length > 0 ? [] : [
     !opening && "It opens nothing.", closing ? "Open connections that lose their access are cut." : "It closes nothing.",
     opening && "A block, a quarantine or the other end's rules may still deny a flow.",
     closes.length > 0 && quarantines.length === 0 && "Another group may still allow a flow.",
   ];
   return el("div", { class: "effects" },
     part("Replaces the end or description of", "replaces", replaces, inLocalTime),
-    part("Address lists", "replaces", lists, String),
+    part("Address lists", "replaces", lists, String), part("Ranges", "replaces", ranges, String),
     part("Lifts", "opens", lifts, String), part("Begins", "closes", quarantines, String),
     part("Opens", "opens", opens, access), part("Lifts a block of", "opens", unblocks, inLocalTime),
     part("Closes", "closes", closes, access), part("Blocks", "closes", blocks, inLocalTime),

@@ -8,6 +8,7 @@ import { listsView, listView } from "./lists.js";
 import { live, naturally, numeric, pagedTable } from "./live.js";
 import { createTenant, labelTenant, resumeTenant, setDefaultQuotas, setQuotas, suspendTenant } from "./operator-actions.js";
 import { quarantineBadge, quarantines, quarantineTenant } from "./quarantine.js";
+import { rangesView } from "./ranges.js";
 import { isOperator } from "./rights.js";
 import { serialView } from "./serial.js";
 import { snapshotsCard } from "./snapshots.js";
@@ -34,6 +35,7 @@ export function tenantPage(tenant, [tab = "vms", item, part], query, operator) {
     ["address-lists", ["Address lists", () => (item ? listView(tenant, item) : listsView(tenant, query))]],
     ["blocks", ["Blocks", () => blocksView(tenant, query)]],
     ["snapshots", ["Snapshots", () => snapshotsCard(tenant)]],
+    ["ranges", ["Ranges", () => rangesView(tenant)]],
     ["floating", ["Floating addresses", () => floatingView(route)]],
     ["history", ["History", () => historyView(route, query)]],
     ["explain", ["Explain", () => explainView(tenant, query)]],

@@ -50,6 +50,7 @@ const newVM = {
       lines("ssh_keys", "SSH public keys", { placeholder: "ssh-ed25519 AAAA…", parse: (keys) => [keys], when: hasDisk }),
       zones.length > 0 && choice("zone", "Zone", { options: [["", "any"], ...zones], half: true, extra: true }),
       text("spread_group", "Spread group", { hint: "Its VMs never share a host.", half: zones.length > 0, extra: true }),
+      text("address", "Address", { placeholder: "any", hint: "In one of the tenant's ranges.", extra: true }),
       text("labels", "Labels", { placeholder: "tier=web, env=prod", parse: parseLabels, extra: true }),
       lines("user_data", "User data", { placeholder: "#cloud-config", parse: (_, whole) => whole, when: hasDisk, extra: true }),
     ];

@@ -1,0 +1,20 @@
+package cli_test
+
+import "testing"
+
+func TestARangeFromItsTenantsCreationToItsRemoval(t *testing.T) {
+	_, operator, acme := setUp(t)
+	operator.sees("tenant create beta --range 172.20.0.0/24", `(?s)addresses from 172.20.0.0/24.*ranges +1 +8`)
+	acme.fails("vm create db --address 172.20.0.5", "palisade range add")
+	acme.sees("range add 172.20.0.0/24", "enforced")
+	acme.sees("vm create db --address 172.20.0.5", "172.20.0.5")
+	operator.sees("-t beta vm create db --address 172.20.0.5", "172.20.0.5")
+	acme.fails("range add 172.20.0.0/16", "overlap")
+	acme.sees("range add 172.20.0.0/16 --replace 172.20.0.0/24", "enforced")
+	acme.sees("range list", `^CIDR\n172.20.0.0/16\n$`)
+	acme.sees("export", `ranges:\n  - 172.20.0.0/16\n`)
+	acme.fails("range remove 172.20.0.0/16", "VM db has the address")
+	acme.sees("vm delete db", "enforced")
+	acme.sees("range remove 172.20.0.0/16", "enforced")
+	acme.sees("audit", "remove range 172.20.0.0/16")
+}
