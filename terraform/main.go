@@ -145,7 +145,7 @@ func resourceTypes() map[string]resourceType {
 	byName := map[string]resourceType{}
 	for _, t := range []resourceType{
 		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
-		newResource[snapshot]("snapshot"), newResource[vmLimits]("vm_limits"), newResource[addressList]("address_list"),
+		newResource[snapshot]("snapshot"), newResource[vmLimits]("vm_limits"), newResource[addressList]("address_list"), newResource[ownRange]("range"),
 		newResource[groupPolicy]("policy"), &blocklistResource{*newResource[blocklist]("blocklist")}, newResource[formerBlocks]("blocks"),
 	} {
 		byName[t.typeName()] = t

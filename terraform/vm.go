@@ -42,6 +42,8 @@ type vm struct {
 	ResizePending types.Bool `tfsdk:"resize_pending"`
 	DiskLost      types.Bool `tfsdk:"disk_lost"`
 
+	FixedAddress types.String `tfsdk:"fixed_address"`
+
 	Zone        types.String `tfsdk:"zone"`
 	SpreadGroup types.String `tfsdk:"spread_group"`
 	SpreadOver  types.String `tfsdk:"spread_over"`
@@ -88,6 +90,8 @@ func (*vm) schema() schema.Schema {
 			"disk_lost":      schema.BoolAttribute{Computed: true, Description: "Set while an operator has discarded its data. Every plan shows that, and no update mends it."},
 			"from_snapshot":  schema.StringAttribute{Optional: true, Description: "In place of an image, the id of a snapshot to make its disk of. " + replaces},
 
+			"fixed_address": schema.StringAttribute{Optional: true, Description: "The address that it must have, in one of the tenant's ranges. One that it lacks replaces the VM, and its disk."},
+
 			"zone":         schema.StringAttribute{Optional: true, Description: "The zone that it must be in. One that it is not in replaces the VM, and its disk."},
 			"spread_group": schema.StringAttribute{Optional: true, Description: "VMs that have the same one never share a host. A change moves nothing, and is refused unless the VM's host suits it."},
 			"spread_over":  schema.StringAttribute{Optional: true, Description: "What the VMs of the spread group never share: hosts, which is the default, or zones."},
@@ -127,7 +131,7 @@ func (v *vm) spec() *client.VMSpec {
 		Name: v.Name.ValueString(), Groups: v.groups(), CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: textsByKey(v.Labels),
 		Image: client.ImageID(v.Image.ValueString()), DiskMiB: int(v.DiskMiB.ValueInt64()), SSHKeys: seed.SSHKeys, UserData: seed.UserData,
 		FromSnapshot: client.SnapshotID(v.Snapshot.ValueString()), Zone: v.Zone.ValueString(), SpreadGroup: v.spread().Group, SpreadOver: v.spread().Over,
-		Safeguards: v.safeguards(new(vm)),
+		Address: v.FixedAddress.ValueString(), Safeguards: v.safeguards(new(vm)),
 	}
 }
 

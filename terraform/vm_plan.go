@@ -55,6 +55,7 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	}
 	p.replaceIf(v.Image.IsUnknown() || fold.Text(v.Image.ValueString()) != fold.Text(was.Image.ValueString()), "image")
 	p.replaceIf(v.Snapshot.IsUnknown() || fold.Text(v.Snapshot.ValueString()) != fold.Text(was.Snapshot.ValueString()), "from_snapshot")
+	v.planAddress(p, was)
 	if err := cmp.Or(v.planSeed(ctx, p, was), v.planZone(ctx, p, was)); err != nil {
 		return err
 	}
@@ -78,6 +79,8 @@ func (v *vm) checkPlacement() error {
 	switch empty := types.StringValue(""); {
 	case v.Zone.Equal(empty), v.SpreadGroup.Equal(empty), v.SpreadOver.Equal(empty):
 		return errors.New("zone, spread_group and spread_over cannot be empty: give a value, or null")
+	case v.FixedAddress.Equal(empty):
+		return errors.New("fixed_address cannot be empty: give an address, or null")
 	case v.SpreadGroup.IsNull() && !v.SpreadOver.IsNull():
 		return errors.New("spread_over needs a spread_group")
 	}

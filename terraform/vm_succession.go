@@ -43,6 +43,9 @@ func retiredName(old client.VMID) *string { return new("retired-" + string(old))
 
 // advice follows the refusal of its successor.
 func (old outgoing) advice(refusal error) string {
+	if e, ok := errors.AsType[*client.Error](refusal); ok && old.HasDisk && e.Code == client.CodeInUse && strings.HasSuffix(e.Field, ".address") {
+		return "\n\nThe old VM keeps its disk, and so its address, until the new one runs. To give both up first, destroy the VM with -target."
+	}
 	if code := client.CodeOf(refusal); !old.HasDisk || code != client.CodeQuota && code != client.CodeNoCapacity {
 		return ""
 	}

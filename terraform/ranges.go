@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+)
+
+// ownRange is one of the tenant's ranges. Its id is its network.
+type ownRange struct {
+	common
+	CIDR types.String `tfsdk:"cidr"`
+}
+
+func (*ownRange) schema() schema.Schema {
+	return schema.Schema{
+		Description: "A private network for the tenant's own VMs. A VM gets its address from a range only if that is made first, so have the VM depend on it.",
+		Attributes: map[string]schema.Attribute{
+			"id":   schema.StringAttribute{Computed: true, Description: "Its network, as the cluster spells it."},
+			"cidr": schema.StringAttribute{Required: true, Description: "Such as 10.0.0.0/16. A new one takes the old one's place in one change, and must hold its VMs."},
+		},
+	}
+}
+
+// spelled is empty for a text that is no network.
+func spelled(cidr types.String) string {
+	if network, bad := ruletext.ParseCIDR(cidr.ValueString()); bad == nil {
+		return network.String()
+	}
+	return ""
+}
+
+// edits take the tenant from the range that it was, if any, to this one.
+func (r *ownRange) edits(was *ownRange) []client.Edit {
+	add := client.Edit{AddRange: r.CIDR.ValueString()}
+	if was == nil {
+		return []client.Edit{add}
+	}
+	return []client.Edit{{RemoveRange: was.ID.ValueString()}, add}
+}
+
+func (r *ownRange) plan(ctx context.Context, p *planning, was *ownRange) error {
+	if !p.changes || r.CIDR.IsUnknown() {
+		return nil
+	}
+	if _, bad := ruletext.ParseCIDR(r.CIDR.ValueString()); bad != nil {
+		return errors.New(bad.Message)
+	}
+	return sureRefusal(p.Check(ctx, r.edits(was)), client.CodeForbidden)
+}
+
+func (r *ownRange) create(ctx context.Context, c *call) error { return r.update(ctx, c, nil) }
+
+func (r *ownRange) update(ctx context.Context, c *call, was *ownRange) error {
+	err := c.change(ctx, r.edits(was)...)
+	if mayBeMade(err) {
+		r.ID = types.StringValue(spelled(r.CIDR))
+	}
+	return err
+}
+
+func (r *ownRange) read(ctx context.Context, c *call) error {
+	tenant, err := c.Get(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(tenant.Ranges, spelled(r.ID)) {
+		return errMissing
+	}
+	if r.ID = types.StringValue(spelled(r.ID)); spelled(r.CIDR) != r.ID.ValueString() {
+		r.CIDR = r.ID
+	}
+	return nil
+}
+
+func (r *ownRange) delete(ctx context.Context, c *call) error {
+	err := c.change(ctx, client.Edit{RemoveRange: r.ID.ValueString()})
+	if client.CodeOf(err) == client.CodeInUse {
+		return fmt.Errorf("%w\n\nIf this plan destroys that VM too, have the VM depend on the range, and apply again", err)
+	}
+	return err
+}
+
+// planAddress replaces the VM only if it lacks the address that it now asks for.
+func (v *vm) planAddress(p *planning, was *vm) {
+	p.replaceIf(!v.FixedAddress.IsNull() && (v.FixedAddress.IsUnknown() || spelled(v.FixedAddress) != spelled(was.Address)), "fixed_address")
+}
