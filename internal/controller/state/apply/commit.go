@@ -72,6 +72,9 @@ func (w *write) store(d *change.Draft, e *change.Effect) {
 				w.reassignVM(w.EditHost(v.Host), v.ID)
 			}
 		}
+		if stays && was.Limits != now.Limits && now.MayHaveLeft() { // Its target has them with the disk.
+			w.reassignVM(w.EditHost(now.Transfer.To), now.ID)
+		}
 	}
 	for _, c := range e.Owing {
 		w.StoreBlock(c)
