@@ -31,8 +31,8 @@ type randomCommands struct {
 	last apply.Command
 	// guestShare is the weight of guestCommand, against 115 for all other commands.
 	guestShare int
-	// lists has it draw address lists, and rules that name them or DNS names.
-	lists bool
+	// lists has it draw address lists, and rules that name them or DNS names. ranges has it draw those.
+	lists, ranges bool
 }
 
 func pick[T any](r *rand.Rand, items []T) (item T) {
@@ -79,6 +79,10 @@ func (r *randomCommands) edit(t id.Tenant) change.Edit {
 	if r.lists && r.IntN(6) == 0 {
 		put := putList(r.name("l"), r.name("192.0.2.")+"/32", r.name("192.0.")+".0/24")
 		return pick(r.Rand, []change.Edit{put, put, putList(r.name("l")), deleteList(r.name("l"))})
+	}
+	if r.ranges && r.IntN(5) == 0 {
+		network := prefix(pick(r.Rand, []string{"10.0.0.0/29", "10.0.0.0/30", "172.20.0.0/30"}))
+		return pick(r.Rand, []change.Edit{{AddRange: &network}, {RemoveRange: &network}, {CreateVM: &change.CreateVM{Name: r.name("v"), Addr: network.Addr + policy.Addr(r.IntN(4))}}})
 	}
 	g, v := r.groupName(t), model.VMRef{Name: r.name("v")}
 	if t != 0 && r.IntN(10) > 0 {
@@ -226,10 +230,10 @@ func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
 // Another is loaded with it, and skips nothing. It must refuse alike, or voters would halt.
 func TestRandomHistories(t *testing.T) {
 	outcomes, reached := map[model.Code]int{}, map[string]bool{}
-	for seed := range uint64(15) {
+	for seed := range uint64(18) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRandomCommands(t, seed)
-			if r.lists = seed >= 12; seed >= 8 && !r.lists {
+			if r.lists, r.ranges = seed >= 12, seed >= 15; seed >= 8 && !r.lists {
 				r.addGuests()
 			}
 			twin, voter := reload(t, r.Live), reload(t, r.Live)
@@ -348,7 +352,11 @@ func checkIndexes(t *testing.T, s *Live) {
 		last := spans[len(spans)-1]
 		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.GroupsInForce()), true)
 		equal(t, "the ledger has its floating address", last.Floating, v.Floating)
-		alike(t, "VM by address", s.Holder(v.Addr), v)
+		alike(t, "VM by tenant and address", s.VMAt(v.Tenant, v.Addr), v)
+		equal(t, "a VM is in its tenant's ranges, or from a pool", s.TenantEntry(v.Tenant).Ranges.Contain(v.Addr), v.Ranged)
+		if !v.Ranged {
+			alike(t, "VM by address", s.Holder(v.Addr), v)
+		}
 		if v.Floating != 0 {
 			alike(t, "VM by floating address", s.Holder(v.Floating), v)
 			equal(t, "a floating address is its tenant's", s.FindFloating(v.Floating).Tenant, v.Tenant)
@@ -373,10 +381,16 @@ func checkIndexes(t *testing.T, s *Live) {
 	for _, tenant := range s.Ledger().Tenants() {
 		table := s.Ledger().Table(tenant)
 		for a := range table.Addrs() {
-			for _, span := range table.Spans(a) {
-				equal(t, "one VM for an address in all windows", owners[a] == 0 || owners[a] == span.ID, true)
+			spans := table.Spans(a)
+			last := spans[len(spans)-1].ID
+			// Only the last VM can be a pool's, once the range that held the others has gone.
+			lastIsPooled := !cmp.Or(s.FindVM(last), &model.VM{Ranged: true}).Ranged || s.Ledger().ClearsPoolAddress(tenant, a.Network(32)) != 0
+			for _, span := range spans {
+				if !table.InRange(a) || span.ID == last && lastIsPooled {
+					equal(t, "one VM for an address in all windows", owners[a] == 0 || owners[a] == span.ID, true)
+					owners[a] = span.ID
+				}
 				equal(t, "a live binding has a VM", span.To != id.Forever || s.FindVM(span.ID) != nil, true)
-				owners[a] = span.ID
 				if span.Floating != 0 {
 					equal(t, "one tenant for a floating address in all windows", cmp.Or(floatingIn[span.Floating], tenant), tenant)
 					floatingIn[span.Floating] = tenant
@@ -389,7 +403,7 @@ func checkIndexes(t *testing.T, s *Live) {
 			}
 		}
 	}
-	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.VMCount())
+	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.VMCount()+s.Counts().RangedVMs)
 	for _, tenant := range s.AllTenants() {
 		u, blocked, inLedger := usage[tenant.ID], map[policy.Block]bool{}, map[policy.Block]bool{}
 		for b := range tenant.Blocks() {

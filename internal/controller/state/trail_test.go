@@ -87,8 +87,10 @@ var shownKinds = []shownKind{
 	}, (*store.View).AllLists, func(l *model.AddressList) any { return l.ID }),
 	kindOf("floating addresses", "Tenant Taken Attached Detached Doubted", func(_ *store.View, f *model.Floating) any { return []any{f.Addr, f.Returns} },
 		func(s *store.View) []*model.Floating { return s.AllFloating() }, func(f *model.Floating) any { return f.Addr }),
-	kindOf("tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
-		func(_ *store.View, t *model.Tenant) any { return []any{t.ID, t.Name, t.Values(), t.Quarantines} },
+	kindOf("tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage LastRanged",
+		func(_ *store.View, t *model.Tenant) any {
+			return []any{t.ID, t.Name, t.Values(), t.Quarantines, t.Ranges}
+		},
 		func(s *store.View) []*model.Tenant {
 			return each(s.AllTenants(), func(t *store.TenantEntry) *model.Tenant { return &t.Tenant })
 		}, func(t *model.Tenant) any { return t.ID }),
@@ -239,7 +241,7 @@ func sameInTrail(kind shownKind, s *store.View, was, now any) bool {
 }
 
 func mentions(r *model.Record, key string) bool {
-	if t, isTenant := id.ParseTenant(key); isTenant && r.Cut != nil && r.Tenant == t {
+	if t, isTenant := id.ParseTenant(key); isTenant && (r.Cut != nil || r.Ranges != nil) && r.Tenant == t {
 		return true
 	}
 	return strings.Contains(fmt.Sprint(r.What, r.Taken, r.Released, r.Forsaken, r.Objects, each(r.Groups, func(g model.GroupChange) id.Group { return g.ID }),
