@@ -177,6 +177,7 @@ func (c *checker) access() {
 	c.outcomes()
 	c.names()
 	c.renamings()
+	c.twins()
 	c.flows()
 	c.owners()
 	c.usage()

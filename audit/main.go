@@ -259,6 +259,7 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 	start(func(rng *rand.Rand) { a.keepListingFlows(load, rng) })
 	start(func(*rand.Rand) { a.succeeds("the metered tenant", a.keepMetering(ctx, load)) })
 	start(func(*rand.Rand) { a.succeeds("the tenant that renames", a.keepRenaming(ctx, load)) })
+	start(func(*rand.Rand) { a.succeeds("the tenants that share a range", a.keepTwins(ctx, load)) })
 	if !a.record.Outside { // The audit knows no zones but its own.
 		start(func(rng *rand.Rand) { a.succeeds("the tenant that spreads", a.keepSpreading(ctx, load, rng)) })
 	}

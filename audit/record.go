@@ -47,6 +47,7 @@ type record struct {
 	Sightings        []sighting // in the order of their answers
 	Lookups          []lookup   // likewise
 	Outcomes         []outcome
+	Twins            *twins
 	Renamings        []renaming
 	FlowLists        []flowList
 	Tracings         []tracing

@@ -13,7 +13,11 @@ import (
 
 // sideTenant makes a tenant that the model does not follow, with VMs on different hosts that may send each other datagrams, and enters those.
 func (a *audit) sideTenant(ctx context.Context, name string, vmNames ...string) ([]*vm, *client.TenantClient, error) {
-	made, err := a.operator.CreateTenant(ctx, client.TenantSpec{Name: name})
+	return a.sideTenantOf(ctx, client.TenantSpec{Name: name}, vmNames...)
+}
+
+func (a *audit) sideTenantOf(ctx context.Context, spec client.TenantSpec, vmNames ...string) ([]*vm, *client.TenantClient, error) {
+	made, err := a.operator.CreateTenant(ctx, spec)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -31,7 +35,7 @@ func (a *audit) sideTenant(ctx context.Context, name string, vmNames ...string) 
 		// The guest goes by its id, since it may be renamed.
 		g := guest{Tenant: unrecorded, VM: string(created.Results[0].VM), Host: v.host.name, Address: netip.MustParseAddr(created.Results[0].Address)}
 		attached := make(chan struct{}, 1)
-		go a.inhabit(ctx, name, v, g, attached)
+		go a.inhabit(ctx, spec.Name, v, g, attached)
 		select {
 		case <-attached:
 		case <-ctx.Done():

@@ -73,7 +73,7 @@ func (a *audit) hear(e event) {
 		switch s = a.handles[e.Guest]; {
 		case e.What == resolved:
 			a.queries[e.Tag] <- e.Got
-		case e.Tag == untagged && e.What == arrived:
+		case e.What == arrived && (e.Tag == untagged || s.Tenant == unrecorded):
 			a.untaggedAt[s.VM]++
 		case e.Tag == untagged:
 		case e.What == left:

@@ -100,7 +100,7 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 	const plenty = 1 << 30
 	c := r.clientOf(t)
 	created, err := c.CreateTenant(ctx, client.TenantSpec{
-		Name:  fmt.Sprint("tenant-", tenantNumber(t)),
+		Name: fmt.Sprint("tenant-", tenantNumber(t)), Ranges: r.rangesOf(t),
 		Quota: client.Quota{VMs: new(plenty), CPUs: new(plenty), MemoryMiB: new(plenty), Groups: new(plenty), Rules: new(plenty)},
 	})
 	if err != nil {
@@ -204,6 +204,7 @@ func (r *run) firstLoad() []record.Change {
 	changes := make([]record.Change, len(r.world.Tenants))
 	for t := range changes {
 		changes[t] = record.Change{Tenant: tenantNumber(workload.TenantIx(t)), Outcome: record.Initial, Edits: append(r.firstList(workload.TenantIx(t)), r.firstNames(workload.TenantIx(t))...)}
+		changes[t].Edits = appendRanges(changes[t].Edits, r.rangesOf(workload.TenantIx(t)))
 		for _, e := range firstEdits(r.world, &r.world.Tenants[t]) {
 			changes[t].Edits = appendEdit(changes[t].Edits, r.world, e)
 		}

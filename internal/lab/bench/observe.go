@@ -92,6 +92,9 @@ func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
 		if err == nil && r.hasList(workload.TenantIx(t)) {
 			facts, err = appendReadList(ctx, facts, r.names.asOperator[t])
 		}
+		if err == nil && r.spec.Tenants.Ranged > 0 {
+			facts, err = appendReadRanges(ctx, facts, r.names.asOperator[t])
+		}
 		if err != nil {
 			return fmt.Errorf("read back tenant %d: %w", t+1, err)
 		}

@@ -70,5 +70,5 @@ func (r *run) nextOrder() (o fleet.Order, ok bool) {
 			o.Role = record.Continues
 		}
 	}
-	return o, p.From != p.To
+	return o, r.world.VMs[p.From].Addr != r.world.VMs[p.To].Addr // VMs of two tenants may have one address, which neither would send to.
 }

@@ -216,3 +216,23 @@ func TestNamesAreSwappedAcrossAFailoverAndAPausedHost(t *testing.T) {
 		}
 	})
 }
+
+func TestTenantsShareARangeAcrossAFailoverAndAPausedHost(t *testing.T) {
+	scenario(t, 6, func(t *testing.T, spec *workload.Spec) {
+		spec.Tenants.Ranged = spec.Tenants.Count - 1
+		spec.Faults = []workload.Fault{
+			{AtS: 1, ForS: 2, Kind: workload.Kill, Target: workload.Leader, Count: 1}, {AtS: 3.5, ForS: 1, Kind: workload.Pause, Target: workload.Hosts, Count: 1},
+		}
+		_, rec := mustPass(t, spec, options(t))
+		sources, twins := map[record.Addr]record.VM{}, 0
+		for _, s := range rec.Sends {
+			if other := sources[s.Src]; other != 0 && other != s.From {
+				twins++
+			}
+			sources[s.Src] = s.From
+		}
+		if twins == 0 {
+			t.Error("no two VMs sent from one address")
+		}
+	})
+}

@@ -77,6 +77,8 @@ type Tenants struct {
 	// Each such tenant replaces all its entries but one ListSwapsPerS times a second, and waits for one swap before it sends the next.
 	Listed        []int   `json:"listed" required:"false"`
 	ListSwapsPerS float64 `json:"list_swaps_per_s" required:"false" minimum:"0" maximum:"1000"`
+	// Ranged gives up to so many of the first tenants one and the same range, which holds all the pools.
+	Ranged int `json:"ranged" required:"false" minimum:"0" maximum:"1000000"`
 	// Named gives each group of up to so many of the first tenants a rule for a DNS name. Among them, they swap some of those for others NameSwapsPerS times a second.
 	Named         int     `json:"named" required:"false" minimum:"0" maximum:"1000000"`
 	NameSwapsPerS float64 `json:"name_swaps_per_s" required:"false" minimum:"0" maximum:"10000"`
