@@ -41,6 +41,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Disks and stores are records](decisions/disk-records.md)
 - [Snapshots of disks](decisions/disk-snapshots.md)
 - [Rules by DNS name: an answer is a fact, and only a rule permits](decisions/dns-rules.md)
+- [Tenants' own ranges: an address in one is a VM's or nobody's](decisions/own-ranges.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
 - [Events are the history's records, dealt off the applier](decisions/events.md)
 - [What one client can take](decisions/exhaustion.md)
