@@ -1,6 +1,8 @@
 package filtertest
 
 import (
+	"testing"
+
 	"github.com/palisade-cloud/palisade/internal/core/domain"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -276,4 +278,32 @@ func twinsInARangeSurviveALiveMove(w *world) {
 			w.refused(outsider(h, stranger), g, dns)
 		}
 	})
+}
+
+// CompareInRanges is Compare for tenants that share a range, and so an address, while further ranges come and go.
+func CompareInRanges(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) {
+	t.Helper()
+	compare(t, newStream(t, newNetwork, seed).intoRanges(), newStream(t, Reference, seed).intoRanges(), seed, steps)
+}
+
+// intoRanges replaces each VM with one in a range. Blue's gets the address of red's on its host.
+func (s *stream) intoRanges() *stream {
+	for _, g := range s.guests {
+		s.enforce(g.tenant, g.deleted())
+		g.port.Close()
+	}
+	for _, tenant := range tenants {
+		s.enforce(tenant, addRange(Pool))
+	}
+	s.inRanges, s.guests[len(s.guests)-1].Addr = true, s.guests[1].Addr
+	for _, g := range s.guests {
+		*g = *s.plug(g.tenant, s.host(g), g.Addr, g.Groups...)
+		s.enforce(g.tenant, g.in(g.Groups...))
+	}
+	return s
+}
+
+// rerange has red take an address of the outside as a range, or give that up.
+func (s *stream) rerange() {
+	s.change(red, pick(s.rng, addRange, removeRange, removeRange)(pick(s.rng, stranger, site).Network(32)))
 }

@@ -20,7 +20,11 @@ import (
 // each step both must have delivered the same packets, resets included, and counted the same drops.
 func Compare(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) {
 	t.Helper()
-	got, want := newStream(t, newNetwork, seed), newStream(t, Reference, seed)
+	compare(t, newStream(t, newNetwork, seed), newStream(t, Reference, seed), seed, steps)
+}
+
+func compare(t *testing.T, got, want *stream, seed uint64, steps int) {
+	t.Helper()
 	var past []string
 	fresh := time.Now()
 	for i := range steps {
@@ -210,6 +214,9 @@ func (s *stream) update() string {
 	if s.rng.IntN(3) == 0 {
 		s.rename()
 	}
+	if s.inRanges && s.rng.IntN(3) == 0 {
+		s.rerange()
+	}
 	hosts := pick(s.rng, s.hosts(), s.hosts(), s.hosts()[:1], s.hosts()[1:])
 	s.raiseFloor(s.head()-id.Version(pick(s.rng, 0, 0, 1, 3)), hosts...)
 	return fmt.Sprintf("the windows are %d to %d and %d to %d; the last change is %+v", s.h1.floor, s.h1.head, s.h2.floor, s.h2.head, s.log[s.head()-1].ops)
@@ -287,6 +294,9 @@ func (s *stream) ends() (a, b *guest) {
 	case 6, 7:
 		a = pick(s.rng, s.guests...)
 		b = outsider(s.host(a), pick(s.rng, site, otherSite))
+	}
+	if a.Addr == b.Addr { // No guest sends to its own address, though another tenant's VM may have that.
+		return s.ends()
 	}
 	return a, b
 }

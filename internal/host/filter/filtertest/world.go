@@ -48,6 +48,9 @@ type world struct {
 	lists   map[id.Group]policy.Networks // red's, at the head
 	domains map[domain.Pattern]id.Group  // likewise
 
+	// inRanges says that both tenants have the pool as a range.
+	inRanges bool
+
 	mu        sync.Mutex
 	tags      uint64
 	arrived   map[uint64]arrival
@@ -255,7 +258,7 @@ func (w *world) newGuest(tenant id.Tenant, addr policy.Addr, groups []id.Group) 
 		addr = Pool.Addr + 0x100 + policy.Addr(w.vms)
 	}
 	// The ids differ only in their top byte, which a filter that kept 32 bits would lose.
-	return &guest{tenant: tenant, VM: policy.VM{ID: id.VM(w.vms)<<32 | 0xdeadbeef, Addr: addr, Groups: groups}}
+	return &guest{tenant: tenant, ranged: w.inRanges, VM: policy.VM{ID: id.VM(w.vms)<<32 | 0xdeadbeef, Addr: addr, Groups: groups}}
 }
 
 func (w *world) connect(g *guest, h *host) {

@@ -23,6 +23,17 @@ func TestSameVerdictsAsTheGoFilter(t *testing.T) {
 	}
 }
 
+func TestSameVerdictsInRanges(t *testing.T) {
+	for seed := range *seeds / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			filtertest.CompareInRanges(t, func(t *testing.T, outside filtertest.Deliver) filtertest.Network {
+				return restlessNetwork{newTestNetwork(t, outside)}
+			}, seed, 3000)
+		})
+	}
+}
+
 func TestARefusedVerdictChangesNothing(t *testing.T) {
 	t.Parallel()
 	filtertest.CompareStrained(t, suiteNetwork, 1)
