@@ -441,6 +441,10 @@ func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 		t.Parallel()
 		previewListChanges(t, &kindsMade)
 	})
+	t.Run("ranges", func(t *testing.T) {
+		t.Parallel()
+		previewRangeChanges(t, &kindsMade)
+	})
 	t.Run("a recovery", func(t *testing.T) {
 		t.Parallel()
 		previewRecovery(t, &kindsMade)

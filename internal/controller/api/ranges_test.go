@@ -2,8 +2,10 @@ package api_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -136,4 +138,39 @@ func TestPolicyFilesAndDryRunsHaveRanges(t *testing.T) {
 	refusal(t, errOf(acme.Apply(ctx, "groups: {}\nranges: []")), client.CodeInUse, "acme-db")
 	refusal(t, errOf(acme.Apply(ctx, "groups: {}\nranges:\n - 172.20.0.0/29\n - 8.8.8.0/24")), client.CodeInvalid, "line 4", "not private")
 	must(c.Operator.Tenant(acme.ID).DeleteWithVMs(ctx))
+}
+
+// previewRangeChanges holds each line of a preview to what explain says of an opened network, before and after.
+func previewRangeChanges(t *testing.T, kindsMade *sync.Map) {
+	c, ctx, rng := apitest.Start(t), t.Context(), rand.New(rand.NewPCG(1, 0))
+	acme := c.NewTenant("acme")
+	must(c.Operator.OpenNetwork(ctx, "192.168.0.0/16"))
+	must(acme.CreateVM(ctx, client.VMSpec{Name: "a"}))
+	network := func(i int) string { return fmt.Sprintf("192.168.%d.0/24", i) }
+	var closed [3]bool
+	for range 40 {
+		var edits []client.Edit
+		for range 1 + rng.IntN(3) {
+			cidr := network(rng.IntN(len(closed)))
+			edits = append(edits, []client.Edit{{AddRange: cidr}, {RemoveRange: cidr}}[rng.IntN(2)])
+		}
+		shown, previewErr := acme.Preview(ctx, edits)
+		if err := errOf(acme.Change(ctx, edits)); client.CodeOf(err) != client.CodeOf(previewErr) {
+			t.Fatalf("the preview gives %v, and the change %v", previewErr, err)
+		} else if err != nil {
+			continue
+		}
+		var did []string
+		for i, was := range closed {
+			if closed[i] = !must(acme.Explain(ctx, "a", fmt.Sprintf("192.168.%d.9", i), "tcp/22")).Allowed; closed[i] != was {
+				did = append(did, map[bool]string{true: "add", false: "remove"}[closed[i]]+" range "+network(i))
+			}
+		}
+		if !slices.EqualFunc(shown.Ranges, did, strings.HasPrefix) {
+			t.Fatalf("%q is shown, and the change does %q", shown.Ranges, did)
+		}
+		for _, kind := range kindsOf(edits) {
+			kindsMade.Store(kind, true)
+		}
+	}
 }
