@@ -86,6 +86,7 @@ Read these first. The rest of the design follows from them.
 - [Masquerading without guesses](decisions/nat.md)
 - [Storing what a write still asks](decisions/operations.md)
 - [Renewals have a path of their own](decisions/own-path.md)
+- [Tenants' own ranges: an address in one is a VM's or nobody's](decisions/own-ranges.md)
 - [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
 - [The packet path of the userspace filter](decisions/packet-path.md)
 - [Groups and VMs in pages](decisions/pages.md)
