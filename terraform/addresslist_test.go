@@ -142,7 +142,7 @@ func TestALeakByAListIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 			}
 			return all
 		}
-		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{"b": d.toyGroups(), "c": nil}, d.toyBlocks(), map[string][]policy.Prefix{}}
+		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{"b": d.toyGroups(), "c": nil}, d.toyBlocks(), map[string][]policy.Prefix{}, nil}
 		tenant.groups["a"] = d.toyGroups()
 		steps := []step{{VM: &stepVM{ID: "a", Groups: d.toyGroups()}}}
 		for _, g := range toyGroups {

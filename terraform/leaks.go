@@ -29,7 +29,7 @@ func findLeak(start *tenantPicture, steps []step, r reading) *leak {
 	ends := append(t.distinctVMs(last), nil) // the outside
 	touched := map[*endpoint]bool{}
 	for _, e := range ends {
-		touched[e] = e != nil && (steps[last].Blocks != nil || steps[last].Renames != nil || t.touches(last, e))
+		touched[e] = e != nil && (steps[last].Blocks != nil || steps[last].Renames != nil || steps[last].Range != nil || t.touches(last, e))
 	}
 	for _, from := range ends {
 		for _, to := range ends {
@@ -77,7 +77,7 @@ func (t *timeline) rulesOf(e *endpoint) iter.Seq2[condition, held[peerRule]] {
 	}
 }
 
-// distinctVMs keeps two of the VMs that every rule and block treats alike, since they may call each other. It keeps the VM of the last step.
+// distinctVMs keeps two of the VMs that every rule, block and range treats alike, since they may call each other. It keeps the VM of the last step.
 func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
 	networks := map[policy.Prefix]bool{}
 	for _, rules := range t.rules {
@@ -88,6 +88,9 @@ func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
 	for _, b := range slices.Concat(t.oldBlocks, t.newBlocks) {
 		networks[b.CIDR] = true
 	}
+	for _, r := range t.ranges {
+		networks[r.key] = true
+	}
 	alike := map[string]int{}
 	for _, ref := range slices.Sorted(maps.Keys(t.vms)) {
 		e := t.vms[ref]
@@ -96,7 +99,7 @@ func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
 		for bits > 0 && !networks[e.address.Network(bits)] {
 			bits--
 		}
-		kind := fmt.Appendln(nil, e.address == 0, e.address.Network(bits), e.called)
+		kind := fmt.Appendln(nil, e.address == 0, e.address.Network(bits), e.isNew, e.made, e.called)
 		for _, member := range e.groups {
 			c := member.condition
 			if c.phase != always && c.step != last && t.steps[c.step].VM != nil {
@@ -146,7 +149,9 @@ func (t *timeline) matched(r policy.Rule, peer *endpoint) (_ flows, sure, possib
 	// A tenant is not told the pools, so a new VM may get any private address, or one near those of the others.
 	mayHold := slices.ContainsFunc(policy.PrivateBlocks[:], func(p policy.Prefix) bool { return p.Covers(r.CIDR) || r.CIDR.Covers(p) }) ||
 		len(t.start.vms) > 0 && r.CIDR.Contains(t.vms[t.start.vms[0].ID].address)
-	return f, false, r.CIDR.Bits < 32 && mayHold
+	// Nobody can tell which of a pool's it will get, but a rule may name an address of a range beforehand.
+	inRange := slices.ContainsFunc(t.ranges, func(own held[policy.Prefix]) bool { return own.key.Overlaps(r.CIDR) })
+	return f, false, inRange || r.CIDR.Bits < 32 && mayHold
 }
 
 // way is some flows, and all that must hold for them to pass by it.
@@ -155,14 +160,16 @@ type way struct {
 	needs []condition
 }
 
-// ways returns those of one end's rules. The outside needs none, but it may need a floating address to call.
+// ways returns those of one end's rules. The outside needs none, but no range may hide it, and it may need a floating address to call.
 func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all []way) {
 	if self == nil && d == policy.Ingress {
-		return []way{{flows: allFlows}}
+		return t.outsideOf(peer)
 	}
 	if self == nil {
-		for _, c := range peer.called {
-			all = append(all, way{allFlows, []condition{c}})
+		for _, w := range t.outsideOf(peer) {
+			for _, c := range peer.called {
+				all = append(all, way{w.flows, append(slices.Clip(w.needs), c)})
+			}
 		}
 		return all
 	}

@@ -64,7 +64,7 @@ type peerRule struct {
 	names domain.Pattern
 }
 
-// endpoint is a VM. Its address is zero if it has yet to be made.
+// endpoint is a VM. Its address is zero if it has yet to be made, and asks for none.
 type endpoint struct {
 	name    string
 	address policy.Addr
@@ -73,6 +73,8 @@ type endpoint struct {
 	called []condition
 	// The plan may make it, also in place of another, or delete it.
 	made, deleted bool
+	// isNew says that it does not exist at the start.
+	isNew bool
 }
 
 // timeline is a tenant throughout an apply.
@@ -91,6 +93,8 @@ type timeline struct {
 	oldBlocks, newBlocks []policy.Block
 	blockStep            int
 	partialBlocks        bool
+	// ranges has each that the tenant has at the start, or is given.
+	ranges []held[policy.Prefix]
 }
 
 func newTimeline(start *tenantPicture, steps []step, r reading) *timeline {
@@ -111,6 +115,7 @@ func newTimeline(start *tenantPicture, steps []step, r reading) *timeline {
 	t.layMembers(t.layVMs())
 	t.layFloating()
 	t.layBlocks(t.steps)
+	t.layRanges()
 	return t
 }
 
@@ -250,9 +255,12 @@ func (t *timeline) layVMs() map[client.VMID]int {
 		if s.VM == nil {
 			continue
 		}
-		v := cmp.Or(s.VM.ID, client.VMID(fmt.Sprint("of step ", i)))
-		if t.vms[v] == nil {
-			t.vms[v] = &endpoint{name: "VM " + cmp.Or(s.VM.Name, "(new)")}
+		v := s.VM.ID
+		if old := t.vms[v]; old != nil && s.VM.Address != 0 && s.VM.Address != old.address {
+			stepOf[v], old.deleted, v = i, true, ""
+		}
+		if v = cmp.Or(v, client.VMID(fmt.Sprint("of step ", i))); t.vms[v] == nil {
+			t.vms[v] = &endpoint{name: "VM " + cmp.Or(s.VM.Name, "(new)"), address: s.VM.Address, isNew: true}
 		}
 		stepOf[v], t.vms[v].made, t.vms[v].deleted = i, s.VM.Made, s.VM.Deleted
 		if !s.VM.Deleted {
@@ -287,12 +295,12 @@ func (t *timeline) layMembers(stepOf map[client.VMID]int) {
 	for v, e := range t.vms {
 		var wanted []held[client.GroupID]
 		i, hasStep := stepOf[v]
-		if hasStep && t.steps[i].VM.Unanswered && e.address == 0 { // It may yet be made.
+		if hasStep && t.steps[i].VM.Unanswered && e.isNew { // It may yet be made.
 			for _, g := range t.steps[i].VM.Groups {
 				start[v] = append(start[v], t.group(g))
 			}
 		}
-		ofLife := e.address == 0 || e.deleted
+		ofLife := e.isNew || e.deleted
 		if hasStep && !e.deleted {
 			for _, g := range t.steps[i].VM.Groups {
 				wanted = append(wanted, held[client.GroupID]{t.group(g), condition{afterStep, i, g == "", ofLife}})

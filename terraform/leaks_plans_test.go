@@ -81,6 +81,15 @@ func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
 		"a block of a new VM's network": {groupWith("g", calls+", "+hears), "", map[string]string{
 			groupWith("g", calls+", "+hears) + vmWith("a", inG) + vmWith("b", inG) + strings.Replace(blocksOf("10.0.0.0/8"), "{", "{\n cover_own_vms = true", 1): leaks,
 		}},
+		"a range that comes": {groupWith("g", office) + vmWith("a", inG), "", map[string]string{
+			groupWith("g", toAll) + vmWith("a", inG) + rangeOf("r", "172.20.0.0/24"):  leaks,
+			groupWith("g", office) + vmWith("a", inG) + rangeOf("r", "172.20.0.0/24"): "",
+		}},
+		"a range that goes": {groupWith("g", toAll) + vmWith("a", inG+"\n fixed_address = cidrhost(palisade_range.r.cidr, 5)") + rangeOf("r", "172.20.0.0/16"), "", map[string]string{
+			groupWith("g", office) + vmWith("a", inG) + rangeOf("r", "172.20.0.0/24"): leaks,
+			groupWith("g", toAll) + vmWith("a", inG) + rangeOf("r", "172.20.0.0/24"):  "",
+			"": "",
+		}},
 		"a floating address that comes": {groupWith("g", world) + vmWith("a", inG), "", map[string]string{
 			groupWith("g", office) + vmWith("a", inG) + floating("palisade_vm.a.id"):           leaks,
 			groupWith("g", world+", "+hears) + vmWith("a", inG) + floating("palisade_vm.a.id"): "",

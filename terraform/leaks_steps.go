@@ -15,7 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// step is what one resource of a plan does to rules, members, lists and blocks, in one change. It says how they end, and the cluster says how they begin.
+// step is what one resource of a plan does to rules, members, lists, blocks and ranges, in one change. It says how they end, and the cluster says how they begin.
 // Groups are given by id or by name. The empty one is not known yet.
 type step struct {
 	// What names the resource to the user.
@@ -34,6 +34,7 @@ type step struct {
 	// Lists has all the entries of some address lists, by name. The empty name is not known yet.
 	Lists  map[string]stepList[policy.Prefix] `json:",omitempty"`
 	Blocks []stepBlocks                       `json:",omitempty"`
+	Range  *stepRange                         `json:",omitempty"`
 }
 
 // hasUnknownReference reports whether the readings of a step differ.
@@ -43,19 +44,23 @@ func (s step) hasUnknownReference() bool {
 		slices.ContainsFunc(slices.Collect(maps.Values(s.Members)), func(members stepList[client.VMID]) bool { return members.Partial })
 }
 
+func (s step) isBeyondPolicies() bool { return s.Blocks != nil || s.Floating != nil || s.Range != nil }
+
 // stepList is Partial if it will have more than the plan knows.
 type stepList[T any] struct {
 	Known   []T
 	Partial bool `json:",omitempty"`
 }
 
-// stepVM has the groups that a VM is to be in, but for those whose members a policy has. A VM that is replaced counts as the same.
+// stepVM has the groups that a VM is to be in, but for those whose members a policy has. A VM that is replaced counts as the same, unless it asks for another address.
 type stepVM struct {
 	// ID is empty for a new VM. Name is folded.
 	ID            client.VMID
 	Name          string
 	Groups        []client.GroupID
 	Made, Deleted bool `json:",omitempty"`
+	// Address is zero unless it asks for one that is known.
+	Address policy.Addr `json:",omitempty"`
 	// Unanswered marks the destroy of a VM whose create got no answer. Its Groups are those that it was to have.
 	Unanswered bool `json:",omitempty"`
 }
@@ -63,6 +68,12 @@ type stepVM struct {
 // stepFloating moves an address. Either VM may be none.
 type stepFloating struct {
 	From, To  client.VMID
+	ToUnknown bool `json:",omitempty"`
+}
+
+// stepRange puts one range in another's place. Either may be zero, for none.
+type stepRange struct {
+	From, To  policy.Prefix
 	ToUnknown bool `json:",omitempty"`
 }
 
@@ -83,6 +94,7 @@ var (
 	_ stepper[floatingAddress] = (*floatingAddress)(nil)
 	_ stepper[groupPolicy]     = (*groupPolicy)(nil)
 	_ stepper[addressList]     = (*addressList)(nil)
+	_ stepper[ownRange]        = (*ownRange)(nil)
 	_ stepper[blocklist]       = (*blocklist)(nil)
 	_ stepper[formerBlocks]    = (*formerBlocks)(nil)
 )
@@ -132,6 +144,7 @@ func (v *vm) steps(was *vm, replaces string) []step {
 	what := "the palisade_vm " + cmp.Or(name, "(new)")
 	made := &stepVM{ID: cmp.Or(cmp.Or(was, &vm{}).id(), client.VMID(replaces)), Name: fold.Text(name), Made: was == nil, Deleted: v == nil}
 	if v != nil {
+		made.Address = networkOf(v.FixedAddress).Addr
 		if made.Groups = v.groups(); v.Groups.IsUnknown() {
 			made.Groups = []client.GroupID{""}
 		}
@@ -210,6 +223,19 @@ func (l *addressList) steps(was *addressList, _ string) []step {
 	return []step{made}
 }
 
+func (r *ownRange) steps(was *ownRange, _ string) []step {
+	made := step{What: "the palisade_range " + cmp.Or(cmp.Or(r, was).CIDR.ValueString(), "(new)"), Range: new(stepRange)}
+	if was != nil {
+		made.Resource, made.Range.From = "range "+was.ID.ValueString(), networkOf(was.ID)
+	}
+	if r == nil {
+		made.What = "the destroy of " + made.What
+	} else {
+		made.Range.To, made.Range.ToUnknown = networkOf(r.CIDR), r.CIDR.IsUnknown()
+	}
+	return []step{made}
+}
+
 func (l *blocklist) steps(was *blocklist, _ string) []step {
 	made := step{What: "the palisade_blocklist"}
 	for _, s := range cmp.Or(l, was).sets() {
@@ -248,7 +274,11 @@ func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
 		if err := start.readLists(ctx, c.connection, func(*client.AddressList) bool { return true }); err != nil {
 			return err
 		}
-		l.start = start
+		tenant, err := c.Get(ctx)
+		if err != nil {
+			return err
+		}
+		start.ranges, l.start = prefixesOf(tenant.Ranges), start
 	}
 	summary, caveat, r := "This plan can let through what both configurations deny", "", asNew
 	found := findLeak(l.start, l.steps, r)
@@ -265,8 +295,8 @@ func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
 	if len(early.Lists)+len(late.Lists) > 0 {
 		advice = "Keep the address lists with the groups, rules and members in one palisade_policy, which applies them as one change."
 	}
-	if early.Blocks != nil || late.Blocks != nil || early.Floating != nil || late.Floating != nil {
-		advice = "A palisade_policy applies rules and members as one change, but has no blocks or addresses."
+	if early.isBeyondPolicies() || late.isBeyondPolicies() {
+		advice = "A palisade_policy applies rules and members as one change, but has no blocks, ranges or addresses."
 	}
 	c.warn(summary,
 		"%[5]sTerraform applies each resource as a change of its own. If it applies %[1]s before %s, then %s can pass in between, and goes on passing if the apply fails there.\n\n"+

@@ -52,6 +52,7 @@ type toyTenant struct {
 	groups map[client.VMID][]client.GroupID
 	blocks []client.Block
 	lists  map[string][]policy.Prefix
+	ranges []policy.Prefix
 }
 
 var (
@@ -85,6 +86,9 @@ func (t toyTenant) after(steps []step, made int) toyTenant {
 				t.rules[g] = nil
 			}
 		}
+		if s.Range != nil && made>>i&1 == 1 {
+			t.ranges = slices.DeleteFunc(slices.Clone(t.ranges), func(r policy.Prefix) bool { return r == s.Range.From })
+		}
 	}
 	for i, s := range steps {
 		if made>>i&1 == 0 {
@@ -99,6 +103,9 @@ func (t toyTenant) after(steps []step, made int) toyTenant {
 		if s.VM != nil {
 			t.groups[s.VM.ID] = s.VM.Groups
 		}
+		if s.Range != nil && s.Range.To != (policy.Prefix{}) {
+			t.ranges = append(slices.Clip(t.ranges), s.Range.To)
+		}
 		for _, set := range s.Blocks {
 			t.blocks = set.Blocks
 		}
@@ -110,7 +117,9 @@ func (t toyTenant) allows(self client.VMID, d policy.Direction, peer client.VMID
 	groups, isVM := t.groups[self]
 	network, _ := ruletext.ParseCIDR(toyAddresses[peer])
 	if !isVM {
-		return true
+		own, _ := ruletext.ParseCIDR(toyAddresses[self])
+		_, peerIsVM := t.groups[peer]
+		return !peerIsVM || !slices.ContainsFunc(t.ranges, func(r policy.Prefix) bool { return r.Covers(own) })
 	}
 	return !slices.ContainsFunc(t.blocks, func(b client.Block) bool { return flowsOf(b).Matches(d, policy.TCP, port, network.Addr) }) &&
 		slices.ContainsFunc(groups, func(g client.GroupID) bool {
@@ -158,7 +167,7 @@ func (t toyTenant) picture() *tenantPicture {
 		vms = append(vms, client.VM{ID: v, Name: string(v), Address: toyAddresses[v], Groups: in})
 	}
 	p := newPicture(groups, vms)
-	p.blocks, p.lists = t.blocks, map[string]*client.AddressList{}
+	p.blocks, p.ranges, p.lists = t.blocks, t.ranges, map[string]*client.AddressList{}
 	for name, entries := range t.lists {
 		p.lists[name] = &client.AddressList{Entries: ruletext.DescribeEntries(policy.NetworksOf(entries...))}
 	}
@@ -170,7 +179,7 @@ func TestALeakIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 	leaking := 0
 	for seed := range uint64(3000) {
 		d := drawer{rand.New(rand.NewPCG(seed, 0))}
-		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{}, d.toyBlocks(), nil}
+		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{}, d.toyBlocks(), nil, nil}
 		steps := []step{{Blocks: []stepBlocks{{BlockList: client.BlockList{Blocks: d.toyBlocks(), By: client.RoleTenant}}}}}
 		for _, g := range toyGroups {
 			tenant.rules[g], steps = d.toyRules(), append(steps, step{Emptied: []client.GroupID{g}, Rules: map[client.GroupID]stepList[client.Rule]{g: {Known: d.toyRules()}}})

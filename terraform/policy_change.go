@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // tenantPicture is a tenant's groups and VMs, as they were just read.
@@ -21,8 +22,9 @@ type tenantPicture struct {
 	members map[client.GroupID]map[client.VMID]bool
 	// lists are by name. Only those that readLists was asked for have their entries.
 	lists map[string]*client.AddressList
-	// blocks are read only for the search for leaks.
+	// blocks and ranges are read only for the search for leaks.
 	blocks []client.Block
+	ranges []policy.Prefix
 }
 
 func pictureOf(ctx context.Context, c *connection) (*tenantPicture, error) {

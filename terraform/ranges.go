@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // ownRange is one of the tenant's ranges. Its id is its network.
@@ -29,13 +30,15 @@ func (*ownRange) schema() schema.Schema {
 	}
 }
 
-// spelled is empty for a text that is no network.
-func spelled(cidr types.String) string {
+// networkOf is zero for a text that is no network.
+func networkOf(cidr types.String) policy.Prefix {
 	if network, bad := ruletext.ParseCIDR(cidr.ValueString()); bad == nil {
-		return network.String()
+		return network
 	}
-	return ""
+	return policy.Prefix{}
 }
+
+func spelled(cidr types.String) string { return networkOf(cidr).String() }
 
 // edits take the tenant from the range that it was, if any, to this one.
 func (r *ownRange) edits(was *ownRange) []client.Edit {
@@ -58,8 +61,16 @@ func (r *ownRange) plan(ctx context.Context, p *planning, was *ownRange) error {
 
 func (r *ownRange) create(ctx context.Context, c *call) error { return r.update(ctx, c, nil) }
 
+// update refuses a range that the tenant has already. That may be another resource's, whose destroy would take it from this one too.
 func (r *ownRange) update(ctx context.Context, c *call, was *ownRange) error {
-	err := c.change(ctx, r.edits(was)...)
+	tenant, err := c.Get(ctx)
+	if err != nil {
+		return err
+	}
+	if cidr := spelled(r.CIDR); slices.Contains(tenant.Ranges, cidr) && (was == nil || was.ID.ValueString() != cidr) {
+		return fmt.Errorf("the tenant has the range %s already\n\nIf that is this resource's range, import it by its network, or rename its resource with a moved block", cidr)
+	}
+	err = c.change(ctx, r.edits(was)...)
 	if mayBeMade(err) {
 		r.ID = types.StringValue(spelled(r.CIDR))
 	}

@@ -42,7 +42,7 @@ func (w *write) editDefaultBlocks(c *EditDefaultBlocks) *model.Error {
 	isThere := func(spec model.BlockSpec) bool {
 		return slices.ContainsFunc(next, func(b model.DefaultBlock) bool { return b.Flows == spec.Flows })
 	}
-	if err := w.CheckSparesVMs(c.Blocks, isThere); err != nil && c.SpareVMs {
+	if err := w.CheckSparesVMs(c.Blocks, nil, isThere); err != nil && c.SpareVMs {
 		return err
 	}
 	var did []string

@@ -34,7 +34,7 @@ func (e *blockEditor) checkSparesVMs(l *BlockList) *model.Error {
 	if !l.SpareVMs {
 		return nil
 	}
-	return e.base.CheckSparesVMs(l.Blocks, func(spec model.BlockSpec) bool {
+	return e.base.CheckSparesVMs(l.Blocks, e.rangesNow(), func(spec model.BlockSpec) bool {
 		return spec.Term.Over(e.date()) || len(e.Tenant.BlocksOf(spec.Flows)) > 0
 	})
 }

@@ -111,17 +111,21 @@ func (s *View) BlockPage(owner id.Tenant, cursor string, limit int, wanted func(
 
 func InBlocks(i int, err *model.Error) *model.Error { return err.Within(fmt.Sprintf("blocks[%d]", i)) }
 
-// CheckSparesVMs refuses the networks by which a public list would cut a tenant's VMs off from each other. It goes by the pools, since VMs come and go.
-// Whoever names one address, every address, or a part of a pool and nothing else, means those VMs. So does whoever has the block already.
-func (s *View) CheckSparesVMs(specs []model.BlockSpec, inForce func(model.BlockSpec) bool) *model.Error {
+// CheckSparesVMs refuses the networks by which a public list would cut a tenant's VMs off from each other. It goes by the pools and the tenant's ranges, since VMs come and go.
+// Whoever names one address, every address, or a part of one of those and nothing else, means those VMs. So does whoever has the block already.
+func (s *View) CheckSparesVMs(specs []model.BlockSpec, ranges model.Ranges, inForce func(model.BlockSpec) bool) *model.Error {
+	own := slices.Clone(ranges)
+	for _, p := range s.settings.Pools {
+		if !p.Floating {
+			own = append(own, p.Prefix)
+		}
+	}
 	var covering []string
 	first := 0
 	for i, spec := range specs {
 		network := spec.Flows.CIDR
-		meets := func(p model.Pool) bool {
-			return !p.Floating && (network.Covers(p.Prefix) || len(specs) > 1 && p.Prefix.Covers(network))
-		}
-		if network.Bits == 0 || network.Bits == 32 || !slices.ContainsFunc(s.settings.Pools, meets) || inForce(spec) {
+		meets := func(p policy.Prefix) bool { return network.Covers(p) || len(specs) > 1 && p.Covers(network) }
+		if network.Bits == 0 || network.Bits == 32 || !slices.ContainsFunc(own, meets) || inForce(spec) {
 			continue
 		}
 		if covering == nil {
