@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -224,6 +225,8 @@ type filter struct {
 	want      client.AuditDetail
 	token     client.TokenID
 	namesakes []string
+	// unkeyed says that the keys leave out some of what is wanted.
+	unkeyed bool
 }
 
 func (f *filter) matches(d *client.AuditDetail) bool {
@@ -245,7 +248,22 @@ func (f *filter) unknown(v *history.View, t id.Tenant, kind, name string) error 
 // shows leaves out a record that has each of several objects' keys, but says nothing of them together.
 func (f *filter) shows(r *model.Record) bool {
 	objects := slices.DeleteFunc([]string{string(f.want.Group), string(f.want.VM), f.want.Address}, func(ref string) bool { return ref == "" })
-	return len(objects) < 2 || len(describeRecord(nil, r, false, f.matches).Details) > 0
+	return len(objects) < 2 && !f.unkeyed || len(describeRecord(nil, r, false, f.matches).Details) > 0
+}
+
+// addAddress gives no key for an address that the tenant has had both in a range and from a pool, since each use has its own.
+func (f *filter) addAddress(ctx context.Context, v *history.View, t id.Tenant, a policy.Addr) error {
+	f.want.Address = a.String()
+	ranged, err := v.Last(ctx, history.RangedAddress(t, a))
+	if ranged == nil {
+		f.keys = append(f.keys, history.Address(a))
+		return err
+	}
+	pooled, err := v.Last(ctx, history.Address(a), history.Tenant(t))
+	if f.unkeyed = pooled != nil; !f.unkeyed {
+		f.keys = append(f.keys, history.RangedAddress(t, a))
+	}
+	return err
 }
 
 func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {
@@ -268,13 +286,9 @@ func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRan
 		if err != nil {
 			return f, err
 		}
-		key := history.RangedAddress(c.Tenant, a)
-		if inRange, err := v.Last(ctx, key); err != nil {
+		if err := f.addAddress(ctx, v, c.Tenant, a); err != nil {
 			return f, err
-		} else if inRange == nil {
-			key = history.Address(a)
 		}
-		f.keys, f.want.Address = append(f.keys, key), a.String()
 	}
 	if token, isID := id.ParseAPIToken(in.Token); isID { // taken on trust, since the token may be revoked
 		f.keys, f.token = slices.Insert(f.keys, 0, history.Token(token)), view.TokenID(token)
