@@ -1,6 +1,9 @@
 package cli_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestARangeFromItsTenantsCreationToItsRemoval(t *testing.T) {
 	_, operator, acme := setUp(t)
@@ -17,4 +20,18 @@ func TestARangeFromItsTenantsCreationToItsRemoval(t *testing.T) {
 	acme.sees("vm delete db", "enforced")
 	acme.sees("range remove 172.20.0.0/16", "enforced")
 	acme.sees("audit", "remove range 172.20.0.0/16")
+}
+
+func TestAnAddressMeansAVMInARangeOnlyWithItsTenant(t *testing.T) {
+	_, operator, acme := setUp(t)
+	address := strings.Fields(acme.sees("vm create pooled", "enforced"))[1]
+	operator.sees("tenant create beta --range 10.0.0.0/8", "beta")
+	operator.sees("-t beta vm create twin --address "+address, "enforced")
+	operator.sees("-t beta vm quarantine "+address, "enforced")
+	operator.sees("-t beta vm list", "quarantined")
+	acme.sees("vm list", " running ")
+	operator.sees("vm quarantine "+address, "enforced")
+	operator.sees("-t beta vm unquarantine "+address, "enforced")
+	operator.sees("-t beta vm list", " running ")
+	acme.sees("vm list", "quarantined")
 }

@@ -119,6 +119,53 @@ func TestNoAnswerNamesTheWrongTwin(t *testing.T) {
 	}
 }
 
+func TestTheTrailOfAnAddressHasItsVMsFromAPoolAndInARange(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme := c.NewTenant("acme")
+	address := must(acme.Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "pooled"}}})).Results[0].Address
+	must(acme.Change(ctx, []client.Edit{{DeleteVM: "pooled"}}))
+	must(acme.AddRange(ctx, "10.0.0.0/8"))
+	must(acme.CreateVM(ctx, client.VMSpec{Name: "ranged", Address: address}))
+	trail, _ := askLater[client.Page[client.AuditEntry]](t, c, acme.Token.Secret, "/v1/tenants/self/audit?address=%s", address)
+	if text := fmt.Sprint(trail.Items); len(trail.Items) != 3 || !strings.Contains(text, "delete VM pooled") || !strings.Contains(text, "create VM ranged") {
+		t.Errorf("the address's history is %s", text)
+	}
+}
+
+func TestABlockListThatCoversARangeIsRefusedUnlessAskedFor(t *testing.T) {
+	c, acme, _ := withTwins(t)
+	ctx := t.Context()
+	const file = "groups: {}\nblocks: [192.0.2.0/24, 172.16.0.0/12]\n"
+	refusal(t, errOf(acme.Apply(ctx, file)), client.CodeConflict, "172.16.0.0/12", "cover_own_vms")
+	fresh := c.NewTenant("fresh")
+	refusal(t, errOf(fresh.Apply(ctx, file+"ranges: ["+sharedRange+"]")), client.CodeConflict, "cover_own_vms")
+	must(fresh.Apply(ctx, file))
+	must(acme.Change(ctx, []client.Edit{{AddBlocks: &client.AddBlocks{BlockList: client.BlockList{Blocks: []client.Block{{CIDR: "172.16.0.0/12"}}, CoverOwnVMs: true}}}}))
+}
+
+// The backup may lack a range that was added later.
+func TestARangeIsReviewedAndAddedInARestoresHold(t *testing.T) {
+	c, acme, beta := withTwins(t)
+	ctx, asOperator := t.Context(), c.Operator.Tenant(acme.ID)
+	must(c.Operator.OpenNetwork(ctx, "192.168.0.0/16"))
+	c.Restore()
+	if file := must(asOperator.Export(ctx)).File; !strings.Contains(file, "- "+sharedRange) {
+		t.Errorf("the export is\n%s", file)
+	}
+	added := must(asOperator.AddRange(ctx, "192.168.0.0/24", client.NoWait()))
+	if stage := stageOf(t, c, c.Access.Token, added); stage != client.Committed {
+		t.Errorf("in the hold the range is %s", stage)
+	}
+	c.Resume()
+	if got := must(asOperator.Explain(ctx, "172.20.0.5", "192.168.0.9", "tcp/22")); got.Allowed || stageOf(t, c, c.Access.Token, added) != client.Enforced {
+		t.Errorf("after the hold: %+v", got)
+	}
+	if got := must(c.Operator.Tenant(beta.ID).Explain(ctx, "172.20.0.5", "192.168.0.9", "tcp/22")); !got.Allowed || !strings.Contains(fmt.Sprint(got), "beta-db") {
+		t.Errorf("for the other tenant: %+v", got)
+	}
+}
+
 func TestPolicyFilesAndDryRunsHaveRanges(t *testing.T) {
 	c, acme, _ := withTwins(t)
 	ctx := t.Context()

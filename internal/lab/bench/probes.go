@@ -70,5 +70,6 @@ func (r *run) nextOrder() (o fleet.Order, ok bool) {
 			o.Role = record.Continues
 		}
 	}
-	return o, r.world.VMs[p.From].Addr != r.world.VMs[p.To].Addr // VMs of two tenants may have one address, which neither would send to.
+	// With ranges, VMs of two tenants may have one address. A packet to that is its sender's own, and not the other's.
+	return o, p.From != p.To && (r.spec.Tenants.Ranged == 0 || r.world.VMs[p.From].Addr != r.world.VMs[p.To].Addr)
 }

@@ -104,7 +104,7 @@ func (w *world) lookUp() {
 	for _, wait := range []time.Duration{time.Microsecond, w.spread(time.Millisecond, 15*time.Second)} {
 		w.after(wait, func() {
 			call.Proto, call.SrcPort, call.DstPort = pick(s, record.TCP, record.UDP), uint16(tunnelPort+1+len(w.sent)), pick[uint16](s, lowPort, highPort)
-			if call.Dst != call.Src {
+			if call.Dst != call.Src { // As in probe: the record cannot tell a flow's two ends apart if they are one VM.
 				w.emit(call)
 			}
 		})

@@ -145,6 +145,22 @@ func TestAVMCallsTheAPI(t *testing.T) {
 	}
 	u.run("member add callers app")
 
+	t.Log("VMs of two tenants that have one address on one host each call as their own tenant, and by their own rules")
+	tenants, tokens := []string{"red", "blue"}, map[string]string{}
+	for _, tenant := range tenants {
+		u.run("tenant create %s --range 10.64.0.0/24", tenant)
+		u.run("-t %s vm create twin --address 10.64.0.1", tenant)
+		tokens[tenant] = u.newToken(tenant, "").Token
+	}
+	for i, tenant := range tenants {
+		twin := u.netOf(cluster.Hosts[0], "twin -t "+tenant)
+		shut(twin, serviceAt, "by no rule of its own tenant's")
+		u.run("-t %s rule add default egress tcp/443 to service:api", tenant)
+		conn = u.callAPI(twin, operator.CA)
+		conn.gets(http.StatusOK, "GET /v1/tenants/self/vms", tokens[tenant])
+		conn.gets(http.StatusUnauthorized, "GET /v1/tenants/self/vms", tokens[tenants[1-i]])
+	}
+
 	t.Log("calls go on through the loss of each controller, and an agent's restart")
 	for _, c := range cluster.Controllers {
 		c.Kill()

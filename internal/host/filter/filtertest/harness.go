@@ -235,6 +235,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"RandomNamesMeanTheirAnswers", randomNamesMeanTheirAnswers},
 
 		{"TwinsInARangeTalkOnlyWithinTheirTenants", twinsInARangeTalkOnlyWithinTheirTenants},
+		{"APacketToItsSendersAddressReachesNoTwin", aPacketToItsSendersAddressReachesNoTwin},
 		{"TwinsInARangeKeepTheirOwnAnswers", twinsInARangeKeepTheirOwnAnswers},
 		{"TwinsInARangeHaveTheirOwnFloatingAddresses", twinsInARangeHaveTheirOwnFloatingAddresses},
 		{"AFreeAddressOfARangeIsNotTheOutside", aFreeAddressOfARangeIsNotTheOutside},

@@ -71,6 +71,24 @@ func twinsInARangeTalkOnlyWithinTheirTenants(w *world) {
 	}
 }
 
+// No guest's own stack would send such a packet, so the random streams leave it out.
+func aPacketToItsSendersAddressReachesNoTwin(w *world) {
+	w.shareOffice()
+	a := w.bootInRange(red, w.h1, twin)
+	w.bootInRange(blue, w.h1, twin)
+	for _, s := range services {
+		w.taken()
+		w.flow(a, a, s).out.passes()
+		if arrived := w.taken(); len(arrived) != 1 {
+			w.t.Errorf("wrongly allowed: a VM's packet to itself arrived %d times", len(arrived))
+		}
+	}
+	w.enforce(red, remove(spare, allIngress))
+	for _, s := range services {
+		w.refused(a, a, s)
+	}
+}
+
 func twinsInARangeKeepTheirOwnAnswers(w *world) {
 	w.shareOffice()
 	a, b := w.bootInRange(red, w.h1, twin), w.bootInRange(blue, w.h1, twin)
@@ -147,7 +165,13 @@ func theOutsideCannotUseARange(w *world) {
 	w.shareOffice()
 	a, peer := w.bootInRange(red, w.h1, twin), w.bootInRange(red, w.h2, twin+1)
 	w.enforce(red, a.floats(site))
-	w.open(a, peer, dns)
+	inner := w.open(a, peer, dns)
+	for _, forged := range []policy.Addr{peer.Addr, stranger} {
+		router := w.flow(outsider(w.h1, forged), a, dns).via(site).out
+		quoted := inner.out.header
+		quoted.Src = site
+		w.forbid(router.errorAbout(quoted.Append(nil, nil)), "the outside's error about a flow between two VMs")
+	}
 	for _, s := range services {
 		w.refused(outsider(w.h1, stranger), a, s)
 		for _, forged := range []policy.Addr{peer.Addr, peer.Addr + 1} {

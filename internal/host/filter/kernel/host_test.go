@@ -32,8 +32,12 @@ const patience = 20 * time.Second
 
 // stackVM makes a VM with an IP stack, which finds its gateway by ARP.
 func stackVM(t testing.TB, n driver.Network, v policy.VM) *namespace.Net {
+	return stackOf(t, n, vm.Spec{ID: v.ID, Tenant: 1, Addr: v.Addr, Limits: outOfReach})
+}
+
+func stackOf(t testing.TB, n driver.Network, v vm.Spec) *namespace.Net {
 	guest := newNet(t)
-	must(t, driver.PlugVeth(n, vm.Spec{ID: v.ID, Tenant: 1, Addr: v.Addr, Limits: outOfReach}, guest, "eth0", func() error {
+	must(t, driver.PlugVeth(n, v, guest, "eth0", func() error {
 		return guest.Do(func() error {
 			if err := namespace.Configure("eth0", v.Addr.IP(), driver.Gateway, driver.GatewayMAC); err != nil {
 				return err

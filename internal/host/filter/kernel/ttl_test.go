@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 )
 
@@ -42,4 +43,19 @@ func TestNoPacketLeavesForTheOutsideWithAHighTTL(t *testing.T) {
 	edit := policy.Edit{Tenant: 1, Floor: 2, Ops: policy.AppendChange(nil, 2, policy.Op{Kind: policy.PutVM, VM: v})}
 	must(t, s.h1.Filter.Apply(&policy.Update{Epoch: 1, From: 1, To: 2, Edits: []policy.Edit{edit}}))
 	sendsEach("from a floating address", 1, 4000)
+
+	// A VM in a range may even have an address that its host has gained, and the host stays out of its reach there.
+	gained := filtertest.Office.Addr + 1
+	must(t, s.host().Do(func() error {
+		return netlink.AddrAdd(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}, &netlink.Addr{IPNet: netlink.NewIPNet(gained.IP().AsSlice())})
+	}))
+	v = policy.VM{ID: 4, Addr: gained, Host: 1, Groups: v.Groups}
+	pooled := s.udp(s.near)
+	s.neighbour = machine{stackOf(t, s.h1.Filter, vm.Spec{ID: v.ID, Tenant: 1, Addr: gained, Ranged: true, Limits: outOfReach}), gained.IP()}
+	edit = policy.Edit{Tenant: 1, Floor: 3, Ops: policy.AppendChange(nil, 3, policy.Op{Kind: policy.PutVM, VM: v}, policy.RangeOp(policy.AddRange, filtertest.Office))}
+	must(t, s.h1.Filter.Apply(&policy.Update{Epoch: 1, From: 2, To: 3, Edits: []policy.Edit{edit}}))
+	sendsEach("from a range", 1)
+	if ranged := s.udp(s.neighbour); s.arrives(pooled, ranged, ranged.LocalAddr(), 1) == nil {
+		t.Error("a packet for a VM at an address of its host's does not reach that VM")
+	}
 }
