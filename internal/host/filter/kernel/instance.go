@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"unsafe"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -138,13 +140,12 @@ func (in *instance) open(cfg Config) error {
 	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, in.roomIDs); err != nil {
 		return err
 	}
-	if in.program, err = in.Load("palisade", bpf.DualLicence, program.Assemble(&in.Maps)); err != nil {
-		return err
+	batch := bpf.Batch{Resources: &in.Resources}
+	batch.Load(&in.program, "palisade", bpf.DualLicence, func() asm.Instructions { return program.Assemble(&in.Maps) })
+	if in.nat, err = masquerade.Open(&in.Resources, in.dir, filepath.Join(cfg.Dir, portUsersFile), &in.Maps, in.state, cfg.NAT, cfg.NATIsNamed); err == nil {
+		in.rooms.sweeper, err = program.LoadSweeper(&in.Resources, &in.Maps, &in.nat.NATMaps)
 	}
-	if in.nat, err = masquerade.Open(&in.Resources, in.dir, filepath.Join(cfg.Dir, portUsersFile), &in.Maps, in.state, cfg.NAT, cfg.NATIsNamed); err != nil {
-		return err
-	}
-	if in.rooms.sweeper, err = program.LoadSweeper(&in.Resources, &in.Maps, &in.nat.NATMaps); err != nil {
+	if err = cmp.Or(batch.Wait(), err); err != nil {
 		return err
 	}
 	in.rooms.ports, in.rooms.dealer = in.Ports, &in.nat.Dealer

@@ -25,7 +25,8 @@ func NewBE32(n uint32) BE32 { return BE32(binary.BigEndian.AppendUint32(nil, n))
 
 // view ties a Go value to memory at an offset from a register, or else from a pointer in a slot of its function's stack.
 type view struct {
-	value  reflect.Value
+	value  unsafe.Pointer
+	size   uintptr
 	base   asm.Register
 	offset int16
 	slot   int16
@@ -43,7 +44,7 @@ type variable struct {
 
 func newView[T any](b *Builder, v view) *T {
 	t := new(T)
-	v.value = reflect.ValueOf(t)
+	v.value, v.size = unsafe.Pointer(t), unsafe.Sizeof(*t)
 	if v.owner == nil {
 		b.persistent = append(b.persistent, v)
 	} else {
@@ -54,11 +55,13 @@ func newView[T any](b *Builder, v view) *T {
 
 // place returns the register and the offset at which ptr's memory is. It may load the spare register.
 func (b *Builder) place(ptr any, spare asm.Register) (asm.Register, int16) {
+	at := reflect.ValueOf(ptr).Pointer()
 	for _, views := range [][]view{b.persistent, b.views} {
-		for _, v := range views {
-			offset := reflect.ValueOf(ptr).Pointer() - v.value.Pointer()
+		for i := len(views) - 1; i >= 0; i-- { // The newest are the likeliest.
+			v := &views[i]
+			offset := at - uintptr(v.value)
 			switch {
-			case offset >= v.value.Type().Elem().Size():
+			case offset >= v.size:
 			case int(v.offset)+int(offset) > math.MaxInt16:
 				panic("bpf: " + b.fn.name + " uses a field that lies too far into its value")
 			case v.owner == nil:

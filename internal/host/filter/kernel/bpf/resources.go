@@ -3,9 +3,11 @@ package bpf
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sync/errgroup"
 )
 
 // Loaded is a program that the kernel has accepted.
@@ -22,10 +24,17 @@ const (
 )
 
 // Resources are maps and programs that are let go of together.
-type Resources struct{ closers []func() }
+type Resources struct {
+	mu      sync.Mutex // for Defer
+	closers []func()
+}
 
 // Defer adds a step to Close, which takes them in reverse order.
-func (r *Resources) Defer(step func()) { r.closers = append(r.closers, step) }
+func (r *Resources) Defer(step func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closers = append(r.closers, step)
+}
 
 // Close lets go of all. The kernel keeps what is pinned or attached.
 func (r *Resources) Close() {
@@ -47,6 +56,20 @@ func (r *Resources) Load(name, licence string, code asm.Instructions) (*Loaded, 
 	}
 	id, _ := info.ID()
 	return &Loaded{program, id}, nil
+}
+
+// A Batch assembles and loads programs side by side. That is most of an agent's start, for which its host's lease is not renewed.
+type Batch struct {
+	Resources *Resources
+	errgroup.Group
+}
+
+// Load has filled in the program once Wait returns no error.
+func (b *Batch) Load(program **Loaded, name, licence string, assemble func() asm.Instructions) {
+	b.Go(func() (err error) {
+		*program, err = b.Resources.Load(name, licence, assemble())
+		return err
+	})
 }
 
 // ArraySpec is that of an array with one value.

@@ -3,7 +3,6 @@
 package masquerade
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/cilium/ebpf/asm"
@@ -28,7 +27,7 @@ type Table struct {
 	// GateOut translates what VMs send, and GateIn the answers.
 	GateOut, GateIn *bpf.Loaded
 	// uplinkPrograms has a pair for each linkLen.
-	uplinkPrograms map[int]uplinkPrograms
+	uplinkPrograms map[int]*uplinkPrograms
 	state          *layout.HostState
 	// named says that the operator gave the address. The host need not have it then, since the network may route it here.
 	named bool
@@ -37,7 +36,7 @@ type Table struct {
 // Open takes over the maps in dir, or makes them. They go with the filter's other maps, and are let go of with r.
 // usersPath names the file that keeps the BlockUsers across a reboot.
 func Open(r *bpf.Resources, dir, usersPath string, maps *layout.Maps, state *layout.HostState, config nat.Config, named bool) (*Table, error) {
-	t := &Table{NATMaps: layout.NATMaps{Config: config, Ranges: config.Ranges()}, state: state, named: named, uplinkPrograms: map[int]uplinkPrograms{}}
+	t := &Table{NATMaps: layout.NATMaps{Config: config, Ranges: config.Ranges()}, state: state, named: named, uplinkPrograms: map[int]*uplinkPrograms{0: {}, program.EthLen: {}}}
 	if err := t.openMaps(r, dir); err != nil {
 		return nil, err
 	}
@@ -48,22 +47,15 @@ func Open(r *bpf.Resources, dir, usersPath string, maps *layout.Maps, state *lay
 		}
 	}
 	t.takeAddress(users != nil)
-	var err error
-	load := func(name, licence string, code asm.Instructions) *bpf.Loaded {
-		p, failed := r.Load(name, licence, code)
-		err = cmp.Or(err, failed)
-		return p
+	batch := bpf.Batch{Resources: r}
+	batch.Load(&t.GateOut, "palisade_gate", bpf.DualLicence, func() asm.Instructions { return program.AssembleGateOut(maps, &t.NATMaps) })
+	batch.Load(&t.GateIn, "palisade_answer", bpf.OwnLicence, func() asm.Instructions { return program.AssembleGateIn(maps, &t.NATMaps) })
+	for linkLen, p := range t.uplinkPrograms {
+		batch.Load(&p.in, "palisade_in", bpf.DualLicence, func() asm.Instructions { return program.AssembleUplinkIn(maps, &t.NATMaps, linkLen) })
+		batch.Load(&p.floating, "palisade_float", bpf.DualLicence, func() asm.Instructions { return program.AssembleUplinkFloating(maps, &t.NATMaps, linkLen) })
+		batch.Load(&p.out, "palisade_out", bpf.OwnLicence, func() asm.Instructions { return program.AssembleUplinkOut(maps, &t.NATMaps, linkLen) })
 	}
-	t.GateOut = load("palisade_gate", bpf.DualLicence, program.AssembleGateOut(maps, &t.NATMaps))
-	t.GateIn = load("palisade_answer", bpf.OwnLicence, program.AssembleGateIn(maps, &t.NATMaps))
-	for _, linkLen := range []int{0, program.EthLen} {
-		t.uplinkPrograms[linkLen] = uplinkPrograms{
-			in:       load("palisade_in", bpf.DualLicence, program.AssembleUplinkIn(maps, &t.NATMaps, linkLen)),
-			floating: load("palisade_float", bpf.DualLicence, program.AssembleUplinkFloating(maps, &t.NATMaps, linkLen)),
-			out:      load("palisade_out", bpf.OwnLicence, program.AssembleUplinkOut(maps, &t.NATMaps, linkLen)),
-		}
-	}
-	return t, errors.Join(err, t.Dealer.open(t, usersPath, users))
+	return t, errors.Join(batch.Wait(), t.Dealer.open(t, usersPath, users))
 }
 
 func (t *Table) openMaps(r *bpf.Resources, dir string) error {
