@@ -647,6 +647,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [Two checks of the simulation missed a part of what hosts did](tests/simulation-missed-what-hosts-said.md)
 - [The simulation of live moves relied on given-up disks booting](tests/simulation-relied-on-given-up-disks-booting.md)
 - [The simulation took an agent's word for its fences, and excused early sheds](tests/simulation-took-agents-word.md)
+- [A slow restart in an outage darkened both of a test's hosts](tests/slow-restart-darkened-both-hosts.md)
 - [The simulation took a late report for one from before a restore](tests/start-rests-on-backups-report.md)
 - [The checker missed a wait that an election had begun again](tests/tenant-came-during-a-renewed-wait.md)
 - [Fixes had left some tests narrower than before](tests/tests-narrowed-by-fixes.md)

@@ -129,6 +129,7 @@ func TestAVMReachesOnlyTheNamesOfItsRules(t *testing.T) {
 	host.Kill()
 	u.ok(host.Start())
 	u.run("rule add default ingress tcp/22 from default")
+	u.run("status --wait 30s") // Only a host that has a lease keeps one in an outage.
 	u.ok(cluster.Controllers[0].Stop())
 	u.digs(ci, "api.github.test", api.String())
 	if !kept(time.Minute) || !cut(time.Minute) || !u.keptOpen(ci, files)(time.Minute) {

@@ -30,6 +30,10 @@ const webServer = "be-a-web-server"
 // The test binary doubles as the program, as a web server for curl, and as a client of ESP.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || strings.HasPrefix(os.Args[1], "-test.") {
+		// The race detector would otherwise add a second to every command, and to every restart of an agent.
+		if err := os.Setenv("GORACE", "atexit_sleep_ms=0"); err != nil {
+			panic(err)
+		}
 		namespacetest.Main(m)
 	}
 	var err error
@@ -98,7 +102,7 @@ func (u user) ok(err error) {
 
 func (u user) command(line string, args ...any) *exec.Cmd {
 	cmd := exec.CommandContext(u.ctx, self, strings.Fields(fmt.Sprintf(line, args...))...)
-	cmd.Env = append(os.Environ(), "PALISADE_CONFIG="+local.AccessPath(u.dir), "PALISADE_TENANT=acme", "PALISADE_TOKEN=", "PALISADE_ENDPOINT=", "GORACE=atexit_sleep_ms=0")
+	cmd.Env = append(os.Environ(), "PALISADE_CONFIG="+local.AccessPath(u.dir), "PALISADE_TENANT=acme", "PALISADE_TOKEN=", "PALISADE_ENDPOINT=")
 	return cmd
 }
 

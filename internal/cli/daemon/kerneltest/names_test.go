@@ -10,12 +10,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/netns"
@@ -92,7 +94,7 @@ func (u user) getent(vm, name string) []string {
 func TestNames(t *testing.T) {
 	namespacetest.Needs(t, "nsenter", "dig", "getent")
 	u := newUser(t)
-	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 2, Pool: "10.64.0.0/26", Kernel: true})
+	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 3, Pool: "10.64.0.0/26", Kernel: true})
 	u.ok(err)
 	t.Cleanup(func() { u.ok(cluster.Stop()) })
 	step := func(name string, f func(u user)) {
@@ -178,16 +180,23 @@ func TestNames(t *testing.T) {
 		})
 	})
 
+	// The other two hosts are a majority of the witnesses, so it does not matter how long this machine takes to start an agent.
 	step("OutlastAnOutageAndARestart", func(u user) {
-		u.ok(cluster.Controllers[0].Stop())
-		for range 2 {
+		namesHold := func() {
 			u.digs(app, "db-1.internal web.group.internal", has(db), "ANSWER: 36")
 			u.digs(app, "unused.internal", "SERVFAIL", "no controller answers")
 			u.digs(app, "corp.internal", upstreamsAnswer)
 			u.digs(app, "unused.corp.internal", upstreamsAnswer)
 			u.digs(app, "payroll.corp.internal", has(payroll))
+		}
+		u.ok(cluster.Await(u.ctx, "three witnesses", func(s *client.Status) bool { return len(s.Witnesses) == 3 }))
+		u.ok(cluster.Controllers[0].Stop())
+		namesHold()
+		for _, away := range []time.Duration{0, timing.Lease} {
 			u.ok(host.Stop())
+			time.Sleep(away)
 			u.ok(host.Start())
+			namesHold()
 		}
 		u.ok(cluster.Controllers[0].Start())
 	})
