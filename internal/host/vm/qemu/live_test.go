@@ -131,8 +131,8 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c := startCluster(t)
 	c.run("", "tenant create red")
-	// That is five times what the link carries in the longest last copy, so a guest that waits a moment for a core is still too busy.
-	busy := c.create("red", "busy", "host-1", "yes | head -c 4000000 >/a; echo dirtying; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
+	// That is eight times what the link carries in the longest last copy, so a guest that waits a moment for a core is still too busy.
+	busy := c.create("red", "busy", "host-1", "%s", dirtier(t, 1500))
 	busy.await("dirtying")
 	c.slowLinks("30mbit")
 	if _, err := c.try("", "-t red vm move busy"); err == nil || !strings.Contains(err.Error(), "faster than that can be copied") || !strings.Contains(err.Error(), "masquerades will end") {
