@@ -28,3 +28,18 @@ A packet with the outside makes one more lookup in its tenant's store for each c
 The simulation's first runs raised nine alarms in sixteen seeds, and none was the filter's. The checker did not know that a wildcard opens no private address, since no earlier run had given one. The record's lists lacked the new addresses. And probes went to the half of the pool that hosts had yet to learn, since VMs in ranges now had those addresses.
 
 New fields changed what the state's random histories draw. One then showed an older bug: a change of limits did not reach the target of a live move.
+
+## What a second reading found
+
+It looked for every place where an address alone stands for a VM, and found no leak in either filter. It found four faults elsewhere.
+
+| fault | mend |
+| --- | --- |
+| The guard against a block list that covers a tenant's own VMs went by the pools alone. | It also goes by the tenant's ranges. |
+| `audit --address` left out what a pool's VM did with an address that a range later held. | For such an address it filters the tenant's whole trail. |
+| Two `palisade_range` resources could have one range, and the destroy of one took it from both. | A create refuses a range that the tenant has. |
+| Terraform's search for leaks knew no ranges, and took it that no rule for one address can match a new VM. | A flow with the outside needs each range that holds it to be gone or yet to come, and a new VM has the address that it asks for. |
+
+That search takes a new VM to depend on the plan's new ranges, although a provider cannot see whether it does. Otherwise every first apply would warn.
+
+Seeds 83 and 105 of 120 once had a VM call its own address, and each reported a needless drop of its answer. The record names a flow's ends by their VMs, so it cannot describe such a flow, and the simulation's other probes have always left it out. The calls after a lookup now do too. A conformance case shows instead that such a packet reaches its sender alone, and only by the rules.
