@@ -73,7 +73,7 @@ func (w *write) advanceHandover(v *model.VM, staged *model.Disk, obstacle string
 	case !targetUp:
 		w.recall(v, "the host that it was bound for is down or lacks its store")
 	case staged.Filled: // A target says so only once it has heard the verdict, or has ceased to wait for it.
-		w.recall(v, "its host did not give the guest up: it is shutting down, or the two hosts lost each other in the handover")
+		w.recall(v, "its host did not give the guest up: it is shutting down or cannot write to its store, or the two hosts lost each other in the handover")
 	}
 }
 
