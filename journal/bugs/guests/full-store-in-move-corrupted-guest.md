@@ -13,3 +13,5 @@ The review proposed to refuse the handover unless the target's state is `paused`
 **Tests.** `TestTheCourseInEveryRunState` and `TestAGuestThatArrivesPausedForRoomWaitsForItsHandover` in `qemu`.
 
 **Cost.** One more command on QEMU's monitor within the pause.
+
+**A later fault.** The target went on reporting the pause until its next poll, though it had let the guest go on. So a move that had succeeded ended with "its host's store is full", in five runs of five. `Resume` now forgets that pause, and the second test checks it.

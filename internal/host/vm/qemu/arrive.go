@@ -56,6 +56,10 @@ func (d *Driver) Resume(ctx context.Context, vmID id.VM) error {
 			}
 			return err
 		}
+		if chosen == letGoOn { // If a store had paused it, that was its source's.
+			g.paused.Store(false)
+			g.writesFail.Store(false)
+		}
 		_ = g.update(func(r *record) { r.Arriving = false }) // At worst the next agent resumes it once more.
 		if chosen == endGuest {
 			return g.check(ctx)

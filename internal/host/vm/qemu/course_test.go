@@ -61,6 +61,9 @@ func TestAGuestThatArrivesPausedForRoomWaitsForItsHandover(t *testing.T) {
 		return err
 	}))
 	must(t, h.Resume(t.Context(), spec.ID))
+	if status := g.status(); status.Signs != 0 {
+		t.Errorf("its new host has room, and says that %s", status.Signs)
+	}
 	h.awaitConsole(spec.ID, "all is written")
 }
 
