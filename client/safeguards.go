@@ -26,6 +26,7 @@ type SnapshotSchedule struct {
 	Late         bool      `json:"late,omitempty" doc:"The VM has no sound snapshot from the last one and a half intervals."`
 	Failing      bool      `json:"failing,omitempty" doc:"Its last two attempts have failed. It keeps trying."`
 	Problem      string    `json:"problem,omitempty" doc:"Why its last attempt failed, or what it waits for."`
+	KeepsAll     bool      `json:"keeps_all,omitempty" doc:"It is from a backup that the cluster was restored to, so it prunes nothing until snapshot_keep is set again."`
 }
 
 // Recovery says that a VM has been given a disk made of a snapshot, since its host was dead.

@@ -76,6 +76,7 @@ type VM struct {
 	ExpiryOnlyStops     bool              `json:"expiry_only_stops,omitempty" doc:"Its end is from a backup that the cluster was restored to, so it will only be stopped."`
 	SnapshotSchedule    *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 	RecoverAfterSeconds int               `json:"recover_after_seconds,omitempty" doc:"It recovers by itself once its host has been lost for this long."`
+	RecoveryPaused      bool              `json:"recovery_paused,omitempty" doc:"That wait is from a backup that the cluster was restored to, so it counts only once it is set again."`
 	RecoveryDue         time.Time         `json:"recovery_due,omitzero" doc:"While its host is lost: when that wait ends. The schedule's problem says what else is in the way."`
 }
 

@@ -100,6 +100,9 @@ func (v *vm) readSafeguards(c *call, held *client.VM) {
 	if r := held.Recovery; r != nil && time.Since(r.Began) < recoveryNews {
 		c.warn("A VM has been recovered", "The host of VM %s died, and the VM has gone on from its snapshot of %s.", held.Name, r.To.Format(time.RFC3339))
 	}
+	if s.KeepsAll || held.RecoveryPaused {
+		c.warn("A VM's schedule is partly paused", "The cluster was restored from a backup, so VM %s prunes no snapshots, or does not recover by itself. Set --keep and --recover again with `palisade vm update`.", held.Name)
+	}
 	if s.Late || s.Failing {
 		c.warn("A VM's snapshots are late", "VM %s is not being saved on time: %s", held.Name, cmp.Or(s.Problem, "its last snapshot takes too long"))
 	}

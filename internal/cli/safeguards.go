@@ -87,6 +87,9 @@ func drawSafeguards(t Table, v *client.VM) {
 	if v.RecoverAfterSeconds != 0 {
 		t.Row("recovers", "by itself, once its host has been lost for "+inWords(v.RecoverAfterSeconds))
 	}
+	if v.RecoveryPaused {
+		t.Row("recovery", "PAUSED since a restore of the cluster, until you set --recover again")
+	}
 	if !v.RecoveryDue.IsZero() {
 		t.Row("recovery due", v.RecoveryDue)
 	}
@@ -95,6 +98,9 @@ func drawSafeguards(t Table, v *client.VM) {
 	}
 	if s := v.SnapshotSchedule; s != nil {
 		t.Row("snapshots", fmt.Sprintf("every %s, keeping %d", inWords(s.EverySeconds), s.Keep))
+		if s.KeepsAll {
+			t.Row("pruning", "PAUSED since a restore of the cluster, until you set --keep again")
+		}
 		if s.Saved.IsZero() {
 			t.Row("last saved", "never")
 		} else {

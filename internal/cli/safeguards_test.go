@@ -40,3 +40,16 @@ func TestATenantSavesProtectsAndRecoversItsVM(t *testing.T) {
 	acme.sees("vm update db --snapshot-every off --recover off --protect=false", "enforced")
 	acme.sees("vm delete db", "enforced")
 }
+
+func TestAVMShowsWhatARestoreOfTheClusterHasPaused(t *testing.T) {
+	c, operator, _ := setUp(t)
+	c.RunGuests("host-1", "host-2")
+	operator.sees("image add debian https://images.example/d.qcow2 "+strings.Repeat("AB", 32), "registered")
+	apitest.Must(c.Operator.SetRepository(t.Context(), client.RepositorySpec{Address: "/snapshots"}))
+	c.ReachRepository()
+	operator.sees("vm create db --image debian --snapshot-every 1h --recover auto -t acme", "enforced")
+	c.Restore()
+	operator.sees("vm show db -t acme", `(?s)recovery +PAUSED.*pruning +PAUSED`)
+	operator.sees("vm update db --keep 24 --recover auto --no-wait -t acme", "")
+	operator.sees("vm show db -t acme", `(?s)lost for 10m\s+recovery due.*keeping 24\s+last saved`)
+}

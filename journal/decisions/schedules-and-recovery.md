@@ -53,6 +53,19 @@ Two cases pass the plain rule, of ten minutes with no hold and no mass loss, and
 - As hosts return after a mass loss, their count falls below 5%, and the last ones are seconds away. So the wait counts from the end of the mass loss.
 - The controllers were down while the host came back. So a leader recovers nothing in its first 30 s, or for 30 s after a pause.
 
+## After a restore of the cluster
+
+A restore undoes a later rise of `--keep`, the end of a schedule, and `--recover off`. Tests showed that the backup's settings then pruned snapshots, and recovered a VM, as soon as the census was over.
+
+| option | verdict |
+| --- | --- |
+| Turn the backup's scheduled snapshots into ones by hand. | The old `--keep` would still prune the new ones, and the old ones would stay for ever. Not built. |
+| End the schedules. | VMs would go unsaved, and nothing would be late or failing. Not built. |
+| Wait for the operator's review. | The operator cannot know what tenants had set. Not built. |
+| **Go on saving, but neither prune nor recover until each is set again.** | Chosen. A tenant that does nothing pays for more snapshots, and its schedule fails loudly at its quota. |
+
+A lost `--protect` destroys nothing by itself. It excludes a ttl, which after a restore only stops its VM, and a restore forgets any import or recovery that was under way.
+
 ## What went wrong on the way
 
 - The index of hosts' snapshots ordered them by host and version, which was unique while one command began one snapshot. It now has the id too.

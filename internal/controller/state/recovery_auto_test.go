@@ -111,3 +111,14 @@ func TestOnlyAVMWithAScheduleRecoversByItself(t *testing.T) {
 	f.change(safeguard("db", change.SafeguardsPatch{RecoverAfter: new(0)}))
 	equal(t, "once that is off", f.recoversAfter(true), -1)
 }
+
+func TestARecoveryFromABackupWaitsUntilItIsAskedForAgain(t *testing.T) {
+	f := autoFixture(t)
+	f.restoreAndSettle()
+	f.change(safeguard("db", change.SafeguardsPatch{Keep: new(3)}))
+	f.lose(f.hostIDs[0])
+	equal(t, "the wait of a VM whose recovery may have been turned off", f.recoversAfter(true), -1)
+	equal(t, "it says why", strings.Contains(f.schedule("db").Problem, "set --recover again"), true)
+	f.change(safeguard("db", change.SafeguardsPatch{RecoverAfter: new(600)}))
+	equal(t, "once it is asked for again", f.recoversAfter(true), 0)
+}

@@ -190,3 +190,36 @@ func TestATokenThatMayNotDeleteSnapshotsCannotHaveAScheduleDoSo(t *testing.T) {
 	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
 	f.must(keeper(hourly("db", 1)))
 }
+
+// restoreAndSettle goes on until the restore has left no disk in doubt.
+func (f *fixture) restoreAndSettle() {
+	f.restoreFrom(f.Live)
+	for range 2 {
+		f.survey(f.vm("db").Host, folderOf(f.disk("db"), 2))
+		for _, h := range f.otherHosts(f.vm("db").Host) {
+			f.survey(h)
+		}
+	}
+	f.report(f.vm("db"), vm.Running, "")
+	equal(f.t, "the disk is in doubt", f.disk("db").Doubted, false)
+}
+
+func TestAScheduleFromABackupPrunesNothingUntilItsKeepIsGivenAgain(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 1))
+	taken := []string{f.save("db")}
+	f.restoreAndSettle()
+	f.change(protect("db", true), safeguard("db", change.SafeguardsPatch{SnapshotEvery: new(7200)}))
+	taken = append(taken, f.save("db"), f.save("db"))
+	equal(t, "what is kept by a schedule that may have been changed", fmt.Sprint(f.saved("db")), fmt.Sprint(taken))
+
+	again := safeguard("db", change.SafeguardsPatch{Keep: new(1)})
+	deployer := f.edits(again)
+	deployer.Actor = f.must(apply.Command{CreateToken: &apply.CreateToken{
+		Role: model.RoleTenant, Tenant: f.tenant, Hash: model.HashToken("deployer"), Scope: model.Scope{Tasks: model.TaskVM | model.TaskSnapshotCreate},
+	}}).Token
+	f.refused(deployer, model.CodeForbidden, "allows snapshot")
+	f.change(again)
+	last := f.save("db")
+	equal(t, "what is kept once its owner has said so", fmt.Sprint(f.saved("db")), fmt.Sprint([]string{last}))
+}

@@ -63,7 +63,7 @@ func each[T, U any](list []T, convert func(T) U) (out []U) {
 }
 
 var shownKinds = []shownKind{
-	kindOf("VMs", "Tenant Created Version Placed HasRun MakesDisk LastOff HasUnlistedDisk DiskLost Recovering Reported Reason Signs Serial Restored ExpiryDoubted Heard "+
+	kindOf("VMs", "Tenant Created Version Placed HasRun MakesDisk LastOff HasUnlistedDisk DiskLost Recovering Reported Reason Signs Serial Restored ExpiryDoubted KeepDoubted RecoveryDoubted Heard "+
 		"Console "+ // the note of its entry shows this: see TestEachConsoleSessionEndsOnceInTheTrail
 		"NextDisk Host Second Transfer Boot Force Resumes Held", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
 		func(s *store.View, v *model.VM) any {

@@ -238,6 +238,7 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 		ExpiryOnlyStops     bool
 		SnapshotSchedule    *client.SnapshotSchedule
 		RecoverAfterSeconds int
+		RecoveryPaused      bool
 		RecoveryDue         time.Time
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
@@ -472,6 +473,11 @@ func (e *encoder) appendVM(b []byte, v *client.VM) []byte {
 	if v.RecoverAfterSeconds != 0 {
 		b = append(b, `"recover_after_seconds":`...)
 		b = strconv.AppendInt(b, int64(v.RecoverAfterSeconds), 10)
+		b = append(b, ',')
+	}
+	if v.RecoveryPaused {
+		b = append(b, `"recovery_paused":`...)
+		b = strconv.AppendBool(b, bool(v.RecoveryPaused))
 		b = append(b, ',')
 	}
 	if !v.RecoveryDue.IsZero() {
@@ -1091,6 +1097,7 @@ func (e *encoder) appendSnapshotSchedule(b []byte, v *client.SnapshotSchedule) [
 		Late         bool
 		Failing      bool
 		Problem      string
+		KeepsAll     bool
 	}(*v) // If this does not compile, run go generate in this folder.
 	b = append(b, '{')
 	b = append(b, `"every_seconds":`...)
@@ -1120,6 +1127,11 @@ func (e *encoder) appendSnapshotSchedule(b []byte, v *client.SnapshotSchedule) [
 	if v.Problem != "" {
 		b = append(b, `"problem":`...)
 		b = appendString(b, v.Problem)
+		b = append(b, ',')
+	}
+	if v.KeepsAll {
+		b = append(b, `"keeps_all":`...)
+		b = strconv.AppendBool(b, bool(v.KeepsAll))
 		b = append(b, ',')
 	}
 	return closed(b, '}')

@@ -18,8 +18,8 @@ func addSafeguards(out *client.VM, c *frame.Caller, st *store.View, v *model.VM)
 	if v.Safeguards.SnapshotEvery == 0 {
 		return
 	}
-	out.SnapshotSchedule = &client.SnapshotSchedule{EverySeconds: int(v.Safeguards.SnapshotEvery), Keep: int(v.Safeguards.Keep)}
-	out.RecoverAfterSeconds = int(v.Safeguards.RecoverAfter)
+	out.SnapshotSchedule = &client.SnapshotSchedule{EverySeconds: int(v.Safeguards.SnapshotEvery), Keep: int(v.Safeguards.Keep), KeepsAll: v.KeepDoubted}
+	out.RecoverAfterSeconds, out.RecoveryPaused = int(v.Safeguards.RecoverAfter), v.RecoveryDoubted
 	s, shown := st.Schedule(v.ID), out.SnapshotSchedule
 	if s == nil { // The VM is a dry run's.
 		return

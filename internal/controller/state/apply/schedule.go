@@ -158,8 +158,11 @@ func (w *write) followScheduled(taken *model.DiskSnapshot) {
 		return
 	}
 	w.editSchedule(taken.VM, func(s *model.Schedule) { s.Failures, s.Problem = 0, "" })
-	keep := int(w.VM(of.Tenant, model.VMRef{ID: of.VM}).Safeguards.Keep)
-	for _, old := range w.Prunable(taken.VM, keep) {
+	v := w.VM(of.Tenant, model.VMRef{ID: of.VM})
+	if v.KeepDoubted {
+		return
+	}
+	for _, old := range w.Prunable(taken.VM, int(v.Safeguards.Keep)) {
 		w.retireSnapshot(old)
 		w.followSeries(old)
 		w.toTell = append(w.toTell, tiding{old.Tenant, old.VM, fmt.Sprintf("prune %s", old)})

@@ -198,7 +198,8 @@ func sameGroup(a, b *model.Group) bool {
 
 func sameVM(a, b *model.VM) bool {
 	return SameSpec(a, b) && store.SamePlace(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
-		a.LimitsMark == b.LimitsMark && a.Safeguards == b.Safeguards && a.Expires == b.Expires && a.ExpiryDoubted == b.ExpiryDoubted && a.Recovering == b.Recovering && a.Floating == b.Floating && a.Suspended == b.Suspended && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
+		a.LimitsMark == b.LimitsMark && a.Safeguards == b.Safeguards && a.Expires == b.Expires && a.ExpiryDoubted == b.ExpiryDoubted &&
+		a.KeepDoubted == b.KeepDoubted && a.RecoveryDoubted == b.RecoveryDoubted && a.Recovering == b.Recovering && a.Floating == b.Floating && a.Suspended == b.Suspended && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
 }
 
 // SameSpec reports whether the VM's host has nothing new to learn of how to run it.

@@ -64,8 +64,9 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 	default:
 		g.Keep = cmp.Or(g.Keep, model.DefaultKeep)
 	}
-	if g.SnapshotEvery != 0 && g != v.Safeguards {
-		if err := ed.checkMaySchedule(v, g); err != nil {
+	prunesAgain, recoversAgain := v.KeepDoubted && p.Keep != nil, v.RecoveryDoubted && p.RecoverAfter != nil
+	if g.SnapshotEvery != 0 && (g != v.Safeguards || prunesAgain || recoversAgain) {
+		if err := ed.checkMaySchedule(v, g, prunesAgain); err != nil {
 			return err
 		}
 	}
@@ -76,6 +77,7 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 		return store.InTransfer(v)
 	}
 	v.Safeguards = g
+	v.KeepDoubted, v.RecoveryDoubted = v.KeepDoubted && !prunesAgain && g.Keep != 0, v.RecoveryDoubted && !recoversAgain
 	if p.Life != nil {
 		if err := ed.setLife(v, *p.Life); err != nil {
 			return err
@@ -84,20 +86,20 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 	return checkLife(v)
 }
 
-func (ed *Editor) checkMaySchedule(v *model.VM, g model.Safeguards) *model.Error {
+func (ed *Editor) checkMaySchedule(v *model.VM, g model.Safeguards, prunesAgain bool) *model.Error {
 	if !v.HasDisk() {
 		return model.Refuse(model.CodeInvalid, "snapshot_every_seconds", "only a VM with an image has a disk to take snapshots of")
 	}
 	if ed.base.Repository().Version == 0 {
 		return store.NoRepository()
 	}
-	return cmp.Or(ed.checkMayPrune(v, g), ed.checkSnapshotsInScope(v))
+	return cmp.Or(ed.checkMayPrune(v, g, prunesAgain), ed.checkSnapshotsInScope(v))
 }
 
 // checkMayPrune keeps a token that may not delete a VM's snapshots from having a schedule delete them any sooner.
-func (ed *Editor) checkMayPrune(v *model.VM, g model.Safeguards) *model.Error {
+func (ed *Editor) checkMayPrune(v *model.VM, g model.Safeguards, prunesAgain bool) *model.Error {
 	was := v.Safeguards
-	sooner := was.SnapshotEvery == 0 || g.SnapshotEvery < was.SnapshotEvery || g.Keep < was.Keep
+	sooner := prunesAgain || was.SnapshotEvery == 0 || g.SnapshotEvery < was.SnapshotEvery || g.Keep < was.Keep
 	err := ed.scope.CheckTask(model.TaskSnapshot)
 	if err == nil || !sooner || !slices.ContainsFunc(ed.base.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool { return s.Scheduled }) {
 		return nil

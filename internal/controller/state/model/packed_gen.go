@@ -487,8 +487,10 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(x.LimitsMark != "", 45)
 	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected) || x.Safeguards.RecoverAfter != 0, 46)
 	has1 |= pack.Bit(x.Recovering != 0, 47)
-	has1 |= pack.Bit(x.Expires != 0, 48)
-	has1 |= pack.Bit(bool(x.ExpiryDoubted), 49)
+	has1 |= pack.Bit(bool(x.KeepDoubted), 48)
+	has1 |= pack.Bit(bool(x.RecoveryDoubted), 49)
+	has1 |= pack.Bit(x.Expires != 0, 50)
+	has1 |= pack.Bit(bool(x.ExpiryDoubted), 51)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -617,14 +619,14 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	if has1&(1<<47) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Recovering))
 	}
-	if has1&(1<<48) != 0 {
+	if has1&(1<<50) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Expires))
 	}
 	return b
 }
 
 func readPackedVM(r *pack.Reader, x *VM) {
-	has1 := r.Mask(50)
+	has1 := r.Mask(52)
 	if has1&(1<<0) != 0 {
 		x.ID = id.VM(r.Number())
 	}
@@ -768,10 +770,12 @@ func readPackedVM(r *pack.Reader, x *VM) {
 	if has1&(1<<47) != 0 {
 		x.Recovering = id.Snapshot(r.Number())
 	}
-	if has1&(1<<48) != 0 {
+	x.KeepDoubted = has1&(1<<48) != 0
+	x.RecoveryDoubted = has1&(1<<49) != 0
+	if has1&(1<<50) != 0 {
 		x.Expires = Time(r.Number())
 	}
-	x.ExpiryDoubted = has1&(1<<49) != 0
+	x.ExpiryDoubted = has1&(1<<51) != 0
 }
 
 func appendPackedSize(b []byte, x *Size) []byte {
@@ -1710,6 +1714,8 @@ var (
 		HasRun          bool
 		Restored        bool
 		ExpiryDoubted   bool
+		KeepDoubted     bool
+		RecoveryDoubted bool
 		Held            Size
 		Placed          id.Version
 		Zone            string
@@ -1878,4 +1884,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xd5c5673c
+const PackedLayout = 0x50a6a02e

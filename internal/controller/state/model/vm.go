@@ -44,6 +44,9 @@ type VM struct {
 	Restored bool `cbor:"72,keyasint,omitempty"`
 	// ExpiryDoubted says that Expires is from a backup, and may have been put off since.
 	ExpiryDoubted bool `cbor:"1381,keyasint,omitempty"`
+	// KeepDoubted and RecoveryDoubted say the same of Safeguards.Keep and Safeguards.RecoverAfter. Neither is acted on until it has been set again.
+	KeepDoubted     bool `cbor:"1342,keyasint,omitempty"`
+	RecoveryDoubted bool `cbor:"1343,keyasint,omitempty"`
 	// Held is the size of a guest that may still run from before the VM was resized. See taken.
 	Held Size `cbor:"63,keyasint,omitzero"`
 	// Placed is the version that put it on Host. Its network opens when that is enforced, unless it was moved live.

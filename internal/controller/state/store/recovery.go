@@ -91,6 +91,8 @@ func (s *View) AutomaticRecoveryOf(v *model.VM) (from *model.DiskSnapshot, obsta
 		return nil, "it is in rescue"
 	case s.Disk(v.Disk).Doubted:
 		return nil, "the cluster has been restored, and may have forgotten its latest snapshots"
+	case v.RecoveryDoubted:
+		return nil, "a restore of the cluster may have undone a change to that setting; set --recover again"
 	}
 	return s.RecoveryOf(v)
 }
