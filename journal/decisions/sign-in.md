@@ -28,7 +28,8 @@ The device flow is not built. To paste the browser's last address covers a login
 
 The log keeps a hash of each ID token that was traded, until it has expired. The first idea was to keep that in the token that it got, but a logout would then have freed it. A hash of the whole JWT fails too: the last character of a signature has bits that decoders ignore, so one token has several spellings, and a test tries one. So the hash is of the decoded claims.
 
-A restore loses the later hashes, so it refuses every ID token that was issued before it.
+A restore loses the later hashes, so it refuses every ID token that may have been issued before it. A provider's clock may lead by five minutes, so that includes those dated up to five minutes after it. At first it did not, and such a token could be traded twice.
+Nobody signs in for those minutes, but the restore has made an operator's token, and the rules await the review anyway. To refuse only tokens that are dated ahead on arrival would not do, since the thief can wait.
 
 ## Tasks
 

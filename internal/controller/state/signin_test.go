@@ -51,6 +51,9 @@ func TestAnIDTokenSignsInOnceThroughLoadsAndRestores(t *testing.T) {
 
 	run(apply.Command{Restore: &apply.Restore{Epoch: 2}})
 	now = now.Add(time.Minute)
+	// Its provider's clock may be five minutes ahead, so it may have been traded just before the restore.
+	equal(t, "one that is dated a little after a restore works", works(signIn("ahead", -4*time.Minute)), false)
+	now = now.Add(4*time.Minute + 2*time.Second)
 	equal(t, "a new ID token works after a restore", works(signIn("fourth", time.Second)), true)
-	equal(t, "one from before it works", works(signIn("fifth", 2*time.Minute)), false)
+	equal(t, "one from before it works", works(signIn("fifth", 6*time.Minute)), false)
 }

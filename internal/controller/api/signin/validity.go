@@ -8,9 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
-// mostAhead is how far a provider's clock may lead the cluster's. go-oidc allows as much for nbf.
-const mostAhead = 5 * time.Minute
-
 // checkValidity has the checks that go-oidc leaves to its caller.
 func (c claims) checkValidity(token *oidc.IDToken, clientID string, now time.Time) error {
 	holder, _ := c["azp"].(string)
@@ -22,7 +19,7 @@ func (c claims) checkValidity(token *oidc.IDToken, clientID string, now time.Tim
 		return refuse("the ID token was issued to the client %.200q, and not to %s", holder, clientID)
 	case isEvent:
 		return refuse("that is the notice of an event, such as a logout, and no ID token")
-	case token.IssuedAt.Sub(now) > mostAhead: // It would pass for one that is newer than a restore.
+	case token.IssuedAt.Sub(now) > model.IdentityLead: // It would pass for one that is newer than a restore.
 		return refuse("the ID token is dated %s, which is yet to come: check the provider's clock, and the cluster's", token.IssuedAt.UTC().Format(time.RFC3339))
 	case token.Expiry.Sub(token.IssuedAt) > model.LongestIdentityLife:
 		return refuse("the ID token lasts for over a day; have the provider issue shorter ones")

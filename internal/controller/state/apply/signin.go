@@ -39,8 +39,9 @@ func (c *SignIn) Redeemed(s *store.View, rule *model.Token, now model.Time) (*mo
 		return nil, s.CheckClock()
 	case spent != nil:
 		return nil, model.Refuse(model.CodeUnauthenticated, "", "the ID token has been used, and each signs in only once; get another from the provider")
-	case forgotten != 0 && now.Add(-c.Age) < forgotten:
-		return nil, model.Refuse(model.CodeUnauthenticated, "", "the ID token is older than a restore of the cluster, which has forgotten whether it was used; get another from the provider")
+	case forgotten != 0 && now.Add(-c.Age) <= forgotten.Add(model.IdentityLead):
+		return nil, model.Refuse(model.CodeUnauthenticated, "", "the ID token may be older than a restore of the cluster, which has forgotten whether it was used; get another from the provider after %s",
+			s.Calendar().Date(forgotten.Add(model.IdentityLead+time.Second)))
 	}
 	return nil, nil
 }

@@ -31,7 +31,9 @@ const (
 	DefaultSignInLife, ShortestSignInLife, LongestSignInLife = time.Hour, time.Minute, 24 * time.Hour
 	// LongestIdentityLife bounds how long an ID token must be remembered.
 	LongestIdentityLife = 24 * time.Hour
-	MaxClaims           = 16
+	// IdentityLead is how far a provider's clock may lead the cluster's. go-oidc allows as much for nbf.
+	IdentityLead = 5 * time.Minute
+	MaxClaims    = 16
 )
 
 // AddValues gives the trail all but the secret. The rule may be nil.
