@@ -28,7 +28,7 @@ type SignInRule struct {
 
 // SignInStart says where a browser signs in.
 type SignInStart struct {
-	URL string `json:"url" doc:"Add redirect_uri, state, a code_challenge by S256, and your secret_sha256 as the nonce."`
+	URL string `json:"url" doc:"Add redirect_uri, state, a code_challenge by S256, and as the nonce the SHA-256 of the text of your secret_sha256, both in lower-case hex."`
 }
 
 // SignInProof has an ID token, or else the three fields of a code.
@@ -39,6 +39,9 @@ type SignInProof struct {
 	CodeVerifier string `json:"code_verifier,omitempty"`
 	RedirectURI  string `json:"redirect_uri,omitempty"`
 }
+
+// SignInNonce is the nonce of the attempt that has a secret's hash. The provider and the browser see it, so it must not show that hash, which finds the token.
+func SignInNonce(secretSHA256 string) string { return hashSecret(secretSHA256) }
 
 // providerTime covers a controller's calls to a provider.
 const providerTime = 15 * time.Second
@@ -82,7 +85,7 @@ func (c *Client) BeginLogin(ctx context.Context, rule, redirectURI string) (*Bro
 	l := &BrowserLogin{c: c, rule: rule, redirectURI: redirectURI, secret: NewSecret(), state: rand.Text(), verifier: rand.Text() + rand.Text()}
 	challenge := sha256.Sum256([]byte(l.verifier))
 	l.URL = start.URL + "&" + url.Values{
-		"redirect_uri": {redirectURI}, "state": {l.state}, "nonce": {hashSecret(l.secret)},
+		"redirect_uri": {redirectURI}, "state": {l.state}, "nonce": {SignInNonce(hashSecret(l.secret))},
 		"code_challenge": {base64.RawURLEncoding.EncodeToString(challenge[:])}, "code_challenge_method": {"S256"},
 	}.Encode()
 	return l, nil

@@ -18,7 +18,7 @@ Callers name the rule. To try every rule of an issuer would leave open which of 
 
 ## Who trades the code
 
-The controller does, and not the command or the browser. So the console needs no CORS at the provider and keeps its content policy, a client's secret stays on the controllers, and a person's ID token never leaves them. The nonce is the hash of the new token's secret, so a code serves only the attempt that asked for it.
+The controller does, and not the command or the browser. So the console needs no CORS at the provider and keeps its content policy, a client's secret stays on the controllers, and a person's ID token never leaves them. The nonce is derived from the new token's secret, so a code serves only the attempt that asked for it. At first it was the secret's hash. But a retry finds its token by that hash alone, so whoever saw the nonce could read the token's name and dates. It is now the hash of that hash, which only the controller is sent.
 
 The price is that strangers make controllers call out. go-oidc fetches the keys again for every bad signature, so those reads are paced at one a second, for which good tokens do not wait. Trades of codes take turns by the caller's address. Left to itself, the oauth2 package sends a refused code a second time in another style, so the style is fixed.
 

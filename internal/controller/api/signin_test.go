@@ -144,6 +144,19 @@ func TestAPersonsCodeServesOnlyTheAttemptThatAskedForIt(t *testing.T) {
 	must(alice.Status(ctx))
 }
 
+func TestWhoeverSeesASignInsNonceLearnsNothingOfItsToken(t *testing.T) {
+	c, _, p, _ := withProvider(t)
+	ctx := t.Context()
+	must(c.Operator.CreateToken(ctx, client.TokenSpec{Name: "ops", Role: client.RoleOperator, SignIn: p.Rule("groups", "ops")}))
+	login := must(c.Operator.WithToken("").BeginLogin(ctx, "ops", signintest.Callback))
+	token := must(login.Finish(ctx, p.Visit(login.URL, "alice").Query()))
+	nonce := must(url.Parse(login.URL)).Query().Get("nonce")
+	answer := fmt.Sprint(send(t, c, "", "POST /v1/login/ops", fmt.Sprintf(`{"secret_sha256": %q, "id_token": "none"}`, nonce)).body)
+	if strings.Contains(answer, string(token.ID)) || !strings.Contains(answer, "malformed") {
+		t.Errorf("the nonce has got the answer %s", answer)
+	}
+}
+
 func TestOnlyAnOperatorAddsASignInRuleAndItHasNoSecret(t *testing.T) {
 	c, acme, p, _ := withProvider(t)
 	ctx := t.Context()

@@ -131,7 +131,7 @@ func (s routes) trade(ctx context.Context, name string, proof *client.SignInProo
 		if raw, err = s.tradeCode(ctx, known, rule, proof); err != nil {
 			return nil, err
 		}
-		nonce = proof.SecretSHA256
+		nonce = client.SignInNonce(proof.SecretSHA256)
 	}
 	signIn, err := s.verify(ctx, known, rule, raw, nonce)
 	if err != nil {

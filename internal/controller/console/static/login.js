@@ -12,7 +12,8 @@ export const lastRule = () => localStorage.getItem("palisade-rule") ?? "";
 export async function beginLogin(rule, afterRefusal) {
   const page = new URL((await call("GET", path`/login/${rule}`, { token: "" })).url);
   const login = { rule, secret: newSecret(), state: newSecret(), verifier: newSecret(), place: location.hash };
-  const query = { redirect_uri: redirectURI(), state: login.state, nonce: hex(await sha256(login.secret)), code_challenge: base64url(await sha256(login.verifier)), code_challenge_method: "S256" };
+  const nonce = hex(await sha256(hex(await sha256(login.secret)))); // Others see it, and the secret's own hash finds the token.
+  const query = { redirect_uri: redirectURI(), state: login.state, nonce, code_challenge: base64url(await sha256(login.verifier)), code_challenge_method: "S256" };
   for (const [name, value] of Object.entries(query)) page.searchParams.set(name, value);
   if (afterRefusal) page.searchParams.set("prompt", "login");
   keep("login", login);
