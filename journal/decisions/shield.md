@@ -70,3 +70,22 @@ A controller's list outlasts boots, since a restore keeps no controller, and far
 The tunnel's address used to count as confirmed at the join. A join can move it, so it now waits for the join's barrier, as the NAT address does.
 
 The rules add two hooks to every host, and the cap adds three calls to each packet for the outside. Their cost has not been measured.
+
+## Why an old backup still forgets an address
+
+In `old-backup-forgets-address`, a host gained an address before its upgrade, so its first list has it. A backup from before that gain is restored, and the host is declared off. It then boots, and has yet to rejoin. This was reasoned through, and nothing was built.
+
+**The host cannot close it.** In another run it boots after a power cut, the controllers are down, and a far operator calls that address. The host has the same disk and hears from nobody in both runs, and both callers arrive with a low TTL. So it must admit both or neither.
+
+**The other hosts cannot close just that address.** The backup lacks it, and after a site's loss no running machine remembers it.
+
+| option | why not |
+| --- | --- |
+| An upgraded host counts its first list as gained, but for its tunnel's address | It is sound. But after every power cut a far operator is locked out of the management address, on every host that was ever upgraded. |
+| The same, until a backup of 0.6 has been taken, or for some weeks | The older backup can still be restored afterwards, and the lock-out remains until then. |
+| Keep a first list shut for some seconds at each boot, while the host tries to rejoin | It only shortens the leak. A host that cannot rejoin must open in the end. |
+| Hosts that rejoin report what they barred | It helps only if one that knew has returned. |
+| Refuse old backups once a cluster is upgraded | A new machine cannot know of the upgrade, and the old backup may be the only one. |
+| Close every open network to VMs while a host of an old backup is declared off | It is sound, and locks no operator out. But one dead host would cut every tenant off from the Internet until it is removed, which gives up its disks. A removed host that boots is as open as before. |
+
+So each way either locks an operator out, leaves the leak, or stops all tenants for a dead host. The missing fact is known only to the operator, who can close the address before switching the host on. The row ends with the last backup of a release before 0.6.
