@@ -184,7 +184,8 @@ func TestATokenThatMayNotDeleteSnapshotsCannotHaveAScheduleDoSo(t *testing.T) {
 	f.save("db")
 	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
 	f.refused(deployer(every(60)), model.CodeForbidden, "allows snapshot")
-	for _, harmless := range []change.Edit{hourly("db", 3), hourly("db", 30), every(7200), protect("db", true), every(0)} {
+	f.refused(deployer(every(3601)), model.CodeForbidden, "allows snapshot") // Each new interval begins with a snapshot.
+	for _, harmless := range []change.Edit{hourly("db", 3), hourly("db", 30), protect("db", true), every(0)} {
 		f.must(deployer(harmless))
 	}
 	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")

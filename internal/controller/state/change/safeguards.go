@@ -97,9 +97,10 @@ func (ed *Editor) checkMaySchedule(v *model.VM, g model.Safeguards, prunesAgain 
 }
 
 // checkMayPrune keeps a token that may not delete a VM's snapshots from having a schedule delete them any sooner.
+// Even a longer interval does, since it begins with a snapshot and has its own times.
 func (ed *Editor) checkMayPrune(v *model.VM, g model.Safeguards, prunesAgain bool) *model.Error {
 	was := v.Safeguards
-	sooner := prunesAgain || was.SnapshotEvery == 0 || g.SnapshotEvery < was.SnapshotEvery || g.Keep < was.Keep
+	sooner := prunesAgain || g.SnapshotEvery != was.SnapshotEvery || g.Keep < was.Keep
 	err := ed.scope.CheckTask(model.TaskSnapshot)
 	if err == nil || !sooner || !slices.ContainsFunc(ed.base.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool { return s.Scheduled }) {
 		return nil
