@@ -51,12 +51,19 @@ func (c *controller) scheduleLoop(ctx context.Context) {
 		}
 		wait = time.Second
 		if due > 0 {
-			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{Watched: watch.isLong()}}) // The next turn tries again.
+			c.runSchedules(ctx, watch.isLong())
 		}
 		if due > apply.SchedulesAtOnce {
 			wait = pace
 		}
 	}
+}
+
+// runSchedules soon gives up. A command that waited out an outage would be logged first after it, and recover the VMs of hosts that are about to rejoin.
+func (c *controller) runSchedules(ctx context.Context, watched bool) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Lease)
+	defer cancel()
+	_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{Watched: watched}}) // The next turn tries again.
 }
 
 // leaderWatch measures how long a controller has led with no pause. A host that came back meanwhile has rejoined by the time that it is long.

@@ -1,9 +1,23 @@
 package controller
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 )
+
+func TestALeadersWordThatItHasWatchedIsNotRepeatedThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, logged := unanswered(t)
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		if c.runSchedules(ctx, true); logged.small.Load() == 0 || ctx.Err() != nil {
+			t.Errorf("it was proposed %d times, and the caller's context has ended with %v", logged.small.Load(), ctx.Err())
+		}
+	})
+}
 
 func TestALeaderHasWatchedOnlyAfterHalfAMinuteInOneTermWithNoPause(t *testing.T) {
 	var watch leaderWatch
