@@ -5,7 +5,6 @@ None has passed the whole simulation on its last commit, but for the second on a
 
 | patch | base | what it does | what is left |
 | --- | --- | --- | --- |
-| fixes.patch | 39b0f2f4 | It closes three losses of the snapshots' schedules and recoveries, and two leaks of signing in. **Merge it first.** | Its last two commits were joined by hand, and not compiled since. Run the race detector and Terraform's tests, and remove its four rows from the known issues. Nobody can sign in for five minutes after a restore, and the console does not show a paused schedule. |
 | backlog.patch | 076b06d1 | A long backlog is [reviewed no more than a short one](../decisions/backlog.md). | Run the floods, and a whole region that loses a zone. Add its sentence to admission.md. |
 | gathering.patch | 076b06d1 | A large tenant's new VMs go to hosts that have it, so a job needs a fifth of the deliveries. | The job is still refused, now for the log's window. In one run p99 before the job was 1,424 ms against 555, and the old code dropped 4,567 allowed probes. Neither is traced. Flood a tenant that is placed so. |
 | garbage.patch | 076b06d1 | A tenth less garbage, and a tenth fewer pointers. | No time was measured. It adds `unsafe` code in `cow`. Delete and create tenants during pulls. |
