@@ -50,6 +50,7 @@ func TestAVMShowsWhatARestoreOfTheClusterHasPaused(t *testing.T) {
 	operator.sees("vm create db --image debian --snapshot-every 1h --recover auto -t acme", "enforced")
 	c.Restore()
 	operator.sees("vm show db -t acme", `(?s)recovery +PAUSED.*pruning +PAUSED`)
+	operator.sees("vm list -t acme", ",schedule-paused")
 	operator.sees("vm update db --keep 24 --recover auto --no-wait -t acme", "")
 	operator.sees("vm show db -t acme", `(?s)lost for 10m\s+recovery due.*keeping 24\s+last saved`)
 }

@@ -197,6 +197,9 @@ func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
 		if s := v.SnapshotSchedule; s != nil && (s.Late || s.Failing) {
 			v.State += ",snapshots-late"
 		}
+		if s := v.SnapshotSchedule; s != nil && (s.KeepsAll || v.RecoveryPaused) {
+			v.State += ",schedule-paused"
+		}
 		if v.AtFlowLimit {
 			v.State += ",at-flow-limit"
 		}

@@ -112,3 +112,26 @@ func previewRecovery(t *testing.T, kindsMade *sync.Map) {
 	}
 	kindsMade.Store("RecoverVM", true)
 }
+
+func TestTheStatusNamesAScheduleForAsLongAsARestoreHasPausedAnyOfIt(t *testing.T) {
+	c, acme := withRepository(t)
+	ctx := t.Context()
+	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "db", Image: "debian", Safeguards: client.Safeguards{SnapshotEverySeconds: new(3600), RecoverAfterSeconds: new(600)}}, client.NoWait()))
+	wantPaused := func(when string, want bool) {
+		t.Helper()
+		warnings := apitest.Must(c.Operator.Status(ctx)).Warnings
+		if slices.ContainsFunc(warnings, func(line string) bool { return strings.Contains(line, "is paused") && strings.Contains(line, "acme/db") }) != want {
+			t.Errorf("%s, the warnings are %q", when, warnings)
+		}
+	}
+	set := func(g client.Safeguards) {
+		apitest.Must(c.Operator.Tenant("acme").Change(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: "db", VMPatch: client.VMPatch{Safeguards: g}}}}, client.NoWait()))
+	}
+	wantPaused("before the restore", false)
+	c.Restore()
+	wantPaused("after the restore", true)
+	set(client.Safeguards{SnapshotKeep: new(24)})
+	wantPaused("with only its recovery paused", true)
+	set(client.Safeguards{RecoverAfterSeconds: new(600)})
+	wantPaused("once both are set again", false)
+}

@@ -51,3 +51,18 @@ func TestATenantSavesProtectsAndRecoversItsVM(t *testing.T) {
 	b.finish("Apply", "Enforced")
 	b.see(".facts", "deleted at")
 }
+
+func TestAVMsPageShowsWhatARestoreHasPausedUntilItIsAppliedAgain(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	cluster.NewTenant("acme")
+	cluster.RunGuests("host-1", "host-2")
+	apitest.Must(cluster.Operator.SetRepository(ctx, client.RepositorySpec{Address: "/snapshots"}))
+	cluster.ReachRepository()
+	apitest.Must(cluster.Operator.AddImage(ctx, client.Image{Name: "tiny", URL: "https://images.example/tiny", SHA256: strings.Repeat("a", 64)}))
+	acme := cluster.Operator.Tenant("acme")
+	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "db", Image: "tiny", Safeguards: client.Safeguards{SnapshotEverySeconds: new(3600), RecoverAfterSeconds: new(600)}}))
+	cluster.Restore()
+	b.open(cluster, "/tenants/acme/vms/db", cluster.Access.Token)
+	b.see(".facts", "pruning paused", "recovery paused", "apply them to resume")
+}

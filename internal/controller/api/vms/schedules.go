@@ -2,6 +2,8 @@ package vms
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,21 +15,30 @@ import (
 
 // ScheduleProblems names the first few VMs whose scheduled snapshots fail for a cause that is the operator's: a host, or the repository.
 func ScheduleProblems(st *store.View, now model.Time) []string {
-	return nameSchedules(st, now, true, "VMs whose scheduled snapshots are failing: ")
+	return nameSchedules(st, inTrouble(st, now, true), "VMs whose scheduled snapshots are failing: ")
 }
 
-// ScheduleWarnings names the others that are in trouble. A tenant can bring that about by itself, so it must not make the cluster unhealthy.
+// ScheduleWarnings names the others that are in trouble or paused. A tenant can bring that about or prolong it by itself, so it must not make the cluster unhealthy.
 func ScheduleWarnings(st *store.View, now model.Time) []string {
-	return nameSchedules(st, now, false, "VMs whose scheduled snapshots are late, or fail by their tenants' own doing: ")
+	return slices.Concat(
+		nameSchedules(st, inTrouble(st, now, false), "VMs whose scheduled snapshots are late, or fail by their tenants' own doing: "),
+		nameSchedules(st, st.PausedSchedules(), "VMs whose pruning or automatic recovery is paused since the restore, until their tenants set --keep and --recover again: "))
 }
 
-func nameSchedules(st *store.View, now model.Time, ofOperator bool, opening string) []string {
+func inTrouble(st *store.View, now model.Time, ofOperator bool) iter.Seq[*model.Schedule] {
+	return func(yield func(*model.Schedule) bool) {
+		for s := range st.TroubledSchedules(now) {
+			if ofOperator == (s.IsFailing() && !s.ByTenant) && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+func nameSchedules(st *store.View, all iter.Seq[*model.Schedule], opening string) []string {
 	var named []string
 	count := 0
-	for s := range st.TroubledSchedules(now) {
-		if ofOperator != (s.IsFailing() && !s.ByTenant) {
-			continue
-		}
+	for s := range all {
 		if count++; count <= view.NamedInProblem {
 			t := st.TenantEntry(s.Tenant)
 			named = append(named, strings.TrimSuffix(fmt.Sprintf("%s/%s (%s)", t.Name, t.PackedVM(s.VM).Name(), s.Problem), " ()"))

@@ -60,16 +60,23 @@ export const recoverVM = defineAction("recover-vm", {
   request: (vm) => committing("POST", `${vmRoute(vm)}/recover`, { ifMatch: vm.etag }),
 });
 
-const scheduleCell = ({ every_seconds, keep, saved, late, failing, problem }) => [
+const scheduleCell = ({ every_seconds, keep, keeps_all, saved, late, failing, problem }) => [
   `every ${exactTime(every_seconds)}, keeping ${keep} `,
+  keeps_all && [badge("pruning paused", "warn"), " "],
   (failing || late) && badge(failing ? "failing" : "late", "bad"),
   muted(saved ? ` last saved ${moment(saved)}` : " never saved", problem && `; ${problem}`),
 ];
 
+const recoveryCell = ({ recover_after_seconds: wait, recovery_due: due, recovery_paused: paused }) => [
+  `by itself after ${exactTime(wait)} `,
+  paused ? badge("recovery paused", "warn") : due && badge(`due ${moment(due)}`, "warn"),
+];
+
 export const safeguardFacts = [
-  { title: "Recovers", cell: ({ recover_after_seconds: wait, recovery_due: due }) => wait && [`by itself after ${exactTime(wait)} `, due && badge(`due ${moment(due)}`, "warn")] },
+  { title: "Recovers", cell: (vm) => vm.recover_after_seconds && recoveryCell(vm) },
   { title: "Recovered", cell: ({ recovery }) => recovery && [`to ${moment(recovery.to)} `, recovery.pending && badge("under way", "warn")] },
   { title: "Ends", cell: (vm) => vm.expires && badge(`${vm.expiry_only_stops ? "stopped" : "deleted"} at ${moment(vm.expires)}`, "warn") },
   { title: "Protection", cell: (vm) => vm.protected && badge("protected", "good") },
   { title: "Snapshots", cell: (vm) => vm.snapshot_schedule && scheduleCell(vm.snapshot_schedule) },
+  { title: "Paused", cell: (vm) => (vm.snapshot_schedule?.keeps_all || vm.recovery_paused) && "A restore of the cluster may have undone later settings. Check them under Backups, and apply them to resume." },
 ];

@@ -110,6 +110,7 @@ func (w *write) followSchedule(was, now *model.VM) {
 				s.Due, s.Since = min(s.Due, w.at), w.at
 			}
 			s.Host, s.Every, s.RecoverAfter = now.Host, now.Safeguards.SnapshotEvery, now.Safeguards.RecoverAfter
+			s.Paused = now.KeepDoubted || now.RecoveryDoubted
 			if was.Host != now.Host { // Its failures were those of the other host.
 				s.Failures, s.Problem = 0, ""
 			}

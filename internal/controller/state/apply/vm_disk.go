@@ -139,6 +139,7 @@ func (w *write) restoreVMs(h *store.HostEntry) {
 		restored.Recovering = 0
 		restored.ExpiryDoubted = v.Expires != 0
 		restored.KeepDoubted, restored.RecoveryDoubted = v.Safeguards.Keep != 0, v.Safeguards.RecoverAfter != 0
+		w.editSchedule(v.ID, func(s *model.Schedule) { s.Paused = true })
 		restored.Force = false // The guest may be a later one, which nobody has forced.
 		w.setPhase(restored, 0, "", 0)
 	}

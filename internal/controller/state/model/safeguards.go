@@ -52,6 +52,8 @@ type Schedule struct {
 	Host         id.Host   `cbor:"3,keyasint"`
 	Every        Seconds   `cbor:"4,keyasint"`
 	RecoverAfter Seconds   `cbor:"12,keyasint,omitempty"`
+	// Paused says that the VM has KeepDoubted or RecoveryDoubted.
+	Paused bool `cbor:"14,keyasint,omitempty"`
 	// Due is when the next snapshot is owed. Turn is when the log next looks at the schedule, which is later while something is in the way.
 	Due  Time `cbor:"5,keyasint"`
 	Turn Time `cbor:"6,keyasint"`

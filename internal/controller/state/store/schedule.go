@@ -17,6 +17,7 @@ type schedules struct {
 	turns    cow.Set[scheduleKey] // by Turn
 	byHost   cow.Set[scheduleKey] // by Host and Due
 	troubles cow.Set[scheduleKey] // those that fail, and then by LateAt
+	paused   cow.Set[scheduleKey] // those that are Paused
 }
 
 type scheduleKey struct {
@@ -44,12 +45,18 @@ func (s *Txn) StoreSchedule(diff model.Diff[model.Schedule]) {
 		d.turns.Delete(s.gen, scheduleKey{at: was.Turn, vm: was.VM})
 		d.byHost.Delete(s.gen, scheduleKey{was.Host, was.Due, was.VM})
 		d.troubles.Delete(s.gen, troubleKey(was))
+		if was.Paused {
+			d.paused.Delete(s.gen, scheduleKey{vm: was.VM})
+		}
 	}
 	if now := diff.After; now != nil {
 		d.all.Set(s.gen, now.VM, now)
 		d.turns.Add(s.gen, scheduleKey{at: now.Turn, vm: now.VM})
 		d.byHost.Add(s.gen, scheduleKey{now.Host, now.Due, now.VM})
 		d.troubles.Add(s.gen, troubleKey(now))
+		if now.Paused {
+			d.paused.Add(s.gen, scheduleKey{vm: now.VM})
+		}
 	}
 }
 
@@ -91,6 +98,11 @@ func (s *View) SchedulesAt(h id.Host, by model.Time) iter.Seq[*model.Schedule] {
 // TroubledSchedules yields those that are failing, and then the others that are late.
 func (s *View) TroubledSchedules(now model.Time) iter.Seq[*model.Schedule] {
 	return s.schedules.upTo(&s.schedules.troubles, 0, now)
+}
+
+// PausedSchedules yields those whose pruning or recovery awaits their owners, since the cluster was restored.
+func (s *View) PausedSchedules() iter.Seq[*model.Schedule] {
+	return s.schedules.upTo(&s.schedules.paused, 0, 0)
 }
 
 // NewestSound returns the last of a VM's snapshots that is sound, or nil.
