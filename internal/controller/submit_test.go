@@ -50,8 +50,7 @@ func TestALargeCommandIsNotSentAgainAsSoonAsASmallOne(t *testing.T) {
 	synctest.Test(t, submitLargeThenSmall)
 }
 
-// unanswered returns a lone controller whose commands never get a result.
-func unanswered(t *testing.T) (*controller, *copies) {
+func submitLargeThenSmall(t *testing.T) {
 	dir, logged := t.TempDir(), new(copies)
 	var listener unvisited
 	listener.Context, listener.close = context.WithCancel(t.Context())
@@ -59,15 +58,10 @@ func unanswered(t *testing.T) (*controller, *copies) {
 		ID: 1, Cluster: "test", Dir: dir + "/log", MembersFile: dir + "/members", AppliedFile: dir + "/applied", Listener: listener, Machine: logged,
 		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
 	}))}
-	t.Cleanup(func() { c.log.Close() })
+	defer c.log.Close()
 	c.replica = replica.New(time.Now(), replica.Config{Salt: 1})
 	genesis, start := apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}, apply.Command{Rollout: &rollout.Command{Start: 1}}
 	apitest.Must(c.replica.Apply(time.Now(), [][]byte{genesis.Encode(), start.Encode()}))
-	return c, logged
-}
-
-func submitLargeThenSmall(t *testing.T) {
-	c, logged := unanswered(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var submitting sync.WaitGroup
 	defer submitting.Wait()

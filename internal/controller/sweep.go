@@ -44,14 +44,15 @@ func (c *controller) scheduleLoop(ctx context.Context) {
 	const pace = apply.SchedulesAtOnce * time.Second / 2000
 	var watch leaderWatch
 	for wait := time.Second; pause.For(ctx, wait) == nil; {
+		var turn apply.RunSchedules
 		due, l := 0, c.leadership.Load()
 		if l.leader == c.Node.ID {
-			watch.look(time.Now(), l.term)
+			turn.Watched = c.watched(&watch, l.term)
 			c.Peek(func(s *store.View) { due = len(s.SchedulesToRun(c.Present().Time, apply.SchedulesAtOnce+1)) })
 		}
 		wait = time.Second
 		if due > 0 {
-			c.runSchedules(ctx, watch.isLong())
+			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &turn}) // The next turn tries again.
 		}
 		if due > apply.SchedulesAtOnce {
 			wait = pace
@@ -59,14 +60,17 @@ func (c *controller) scheduleLoop(ctx context.Context) {
 	}
 }
 
-// runSchedules soon gives up. A command that waited out an outage would be logged first after it, and recover the VMs of hosts that are about to rejoin.
-func (c *controller) runSchedules(ctx context.Context, watched bool) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Lease)
-	defer cancel()
-	_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{Watched: watched}}) // The next turn tries again.
+// watched looks again, and returns apply.RunSchedules.Watched. It reads that time first, so a pause at any point either ends the watch or makes the time old.
+func (c *controller) watched(watch *leaderWatch, term uint64) model.Time {
+	now := c.Present().Time
+	if watch.look(c.Now(), term); !watch.isLong() {
+		return 0
+	}
+	return now
 }
 
 // leaderWatch measures how long a controller has led with no pause. A host that came back meanwhile has rejoined by the time that it is long.
+// Its clock must count a suspend, which Go's own does not.
 type leaderWatch struct {
 	term        uint64
 	began, last time.Time

@@ -1,27 +1,23 @@
 package controller
 
 import (
-	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-func TestALeadersWordThatItHasWatchedIsNotRepeatedThroughAnOutage(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c, logged := unanswered(t)
-		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-		defer cancel()
-		if c.runSchedules(ctx, true); logged.small.Load() == 0 || ctx.Err() != nil {
-			t.Errorf("it was proposed %d times, and the caller's context has ended with %v", logged.small.Load(), ctx.Err())
-		}
-	})
-}
-
+// As in a suspend, only the machine's own clock moves, and not Go's.
 func TestALeaderHasWatchedOnlyAfterHalfAMinuteInOneTermWithNoPause(t *testing.T) {
 	var watch leaderWatch
-	now := time.Now()
+	now := time.Unix(1e9, 0)
+	clock := func() time.Time { return now }
+	c := &controller{Config: Config{Now: clock, Wall: clock}, replica: replica.New(now, replica.Config{Salt: 1})}
+	genesis := apply.Command{Genesis: &apply.Genesis{Epoch: 1, Revision: revision.Current}}
+	apitest.Must(c.replica.Apply(now, [][]byte{genesis.Encode()}))
 	for _, step := range []struct {
 		pause time.Duration
 		term  uint64
@@ -29,8 +25,8 @@ func TestALeaderHasWatchedOnlyAfterHalfAMinuteInOneTermWithNoPause(t *testing.T)
 		now = now.Add(step.pause)
 		for second := range 32 {
 			now = now.Add(time.Second)
-			if watch.look(now, step.term); watch.isLong() != (second >= 30) {
-				t.Fatalf("%d s after %+v, it has watched for long: %v", second, step, watch.isLong())
+			if watched := c.watched(&watch, step.term); (watched != 0) != (second >= 30) || watched != 0 && watched != c.Present().Time {
+				t.Fatalf("%d s after %+v, at %d, it has watched until %d", second, step, c.Present().Time, watched)
 			}
 		}
 	}

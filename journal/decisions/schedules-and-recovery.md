@@ -53,6 +53,9 @@ Two cases pass the plain rule, of ten minutes with no hold and no mass loss, and
 - As hosts return after a mass loss, their count falls below 5%, and the last ones are seconds away. So the wait counts from the end of the mass loss.
 - The controllers were down while the host came back. So a leader recovers nothing in its first 30 s, or for 30 s after a pause.
 
+The second rule had two holes. The leader timed its watch by Go's clock, which skips a suspend, so it now uses the boot clock. And its command said only *that* it had watched, so one that waited out an outage was logged first after it, and was believed.
+The first fix gave that command up after a lease. But that timer skips a suspend too, and cannot call back a copy that is on its way. So the command now says *when* the leader had watched, and the log believes that for one lease.
+
 ## After a restore of the cluster
 
 A restore undoes a later rise of `--keep`, the end of a schedule, and `--recover off`. Tests showed that the backup's settings then pruned snapshots, and recovered a VM, as soon as the census was over.

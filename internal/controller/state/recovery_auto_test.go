@@ -29,7 +29,11 @@ func (f *fixture) recoversAfter(watched bool) int {
 	began := f.now
 	for f.Live = reload(f.t, f.Live); f.schedule("db").Turn.Sub(began) < time.Hour; {
 		f.now = max(f.now, f.schedule("db").Turn)
-		if f.must(apply.Command{RunSchedules: &apply.RunSchedules{Watched: watched}}); f.vm("db").Host != f.hostIDs[0] {
+		var turn apply.RunSchedules
+		if watched {
+			turn.Watched = f.now
+		}
+		if f.must(apply.Command{RunSchedules: &turn}); f.vm("db").Host != f.hostIDs[0] {
 			return int((f.now.Sub(began) + time.Second) / time.Minute)
 		}
 	}
@@ -121,4 +125,18 @@ func TestARecoveryFromABackupWaitsUntilItIsAskedForAgain(t *testing.T) {
 	equal(t, "it says why", strings.Contains(f.schedule("db").Problem, "set --recover again"), true)
 	f.change(safeguard("db", change.SafeguardsPatch{RecoverAfter: new(600)}))
 	equal(t, "once it is asked for again", f.recoversAfter(true), 0)
+}
+
+func TestALeadersWordThatItHasWatchedDoesNotLastThroughAnOutage(t *testing.T) {
+	f := autoFixture(t)
+	f.lose(f.hostIDs[0])
+	f.now = f.now.Add(10*time.Minute - 5*time.Second)
+	for _, outage := range []time.Duration{15 * time.Second, time.Hour} {
+		turn := &apply.RunSchedules{Watched: f.now}
+		f.now = f.now.Add(outage)
+		equal(t, "the turns that are due", len(f.SchedulesToRun(f.now, 9)), 1)
+		f.must(apply.Command{RunSchedules: turn})
+		equal(t, "the host of a VM whose wait ended in an outage", f.vm("db").Host, f.hostIDs[0])
+	}
+	equal(t, "the wait under a leader that has watched since", f.recoversAfter(true), 0)
 }

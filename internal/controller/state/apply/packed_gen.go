@@ -2398,14 +2398,19 @@ func readPackedSetAPICertificate(r *pack.Reader, x *SetAPICertificate) {
 
 func appendPackedRunSchedules(b []byte, x *RunSchedules) []byte {
 	var has1 uint64
-	has1 |= pack.Bit(bool(x.Watched), 0)
+	has1 |= pack.Bit(x.Watched != 0, 0)
 	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Watched))
+	}
 	return b
 }
 
 func readPackedRunSchedules(r *pack.Reader, x *RunSchedules) {
 	has1 := r.Mask(1)
-	x.Watched = has1&(1<<0) != 0
+	if has1&(1<<0) != 0 {
+		x.Watched = model.Time(r.Number())
+	}
 }
 
 func appendPackedSignIn(b []byte, x *SignIn) []byte {
@@ -6110,7 +6115,7 @@ var (
 		Certificate *model.APICertificate
 	}(SetAPICertificate{})
 	_ = struct {
-		Watched bool
+		Watched model.Time
 	}(RunSchedules{})
 	_ = struct {
 		Identity [32]byte
@@ -6372,4 +6377,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x3b1be135
+const PackedLayout = 0x351a206c

@@ -87,7 +87,7 @@ func (w *world) holdASnapshot() {
 func (w *world) runSchedules(after time.Duration) {
 	w.now = w.now.Add(after)
 	if w.log.SchedulesToRun(model.TimeOf(w.now), 1) != nil {
-		w.apply(apply.Command{RunSchedules: &apply.RunSchedules{Watched: true}})
+		w.apply(apply.Command{RunSchedules: &apply.RunSchedules{Watched: model.TimeOf(w.now)}})
 	}
 }
 
