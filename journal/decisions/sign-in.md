@@ -22,6 +22,8 @@ The controller does, and not the command or the browser. So the console needs no
 
 The price is that strangers make controllers call out. go-oidc fetches the keys again for every bad signature, so those reads are paced at one a second, for which good tokens do not wait. Trades of codes take turns by the caller's address. Left to itself, the oauth2 package sends a refused code a second time in another style, so the style is fixed.
 
+A provider's description and keys were fetched anew after five minutes, so one failed fetch refused every sign-in for 2 s. To keep the old ones until a fetch succeeds would let a withdrawn key work without bound. So the refresh now begins at half that time, and the old ones serve until their five minutes are over.
+
 The device flow is not built. To paste the browser's last address covers a login over SSH, with any provider.
 
 ## Replays

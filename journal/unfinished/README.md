@@ -10,6 +10,3 @@ None has passed the whole simulation on its last commit, but for the second on a
 | garbage.patch | 076b06d1 | A tenth less garbage, and a tenth fewer pointers. | No time was measured. It adds `unsafe` code in `cow`. Delete and create tenants during pulls. |
 | floods.patch | 076b06d1 | A flood of reads no longer collapses the library's server, unless clients resend every lost read. | It is not ready. Refusals take 1.6 s, and its bound on reads may slow a steady region. The API's tests gave no verdict. It allows a test 2 s where that had 100 ms, which must be undone or replaced by a test as strict. |
 | ranges.patch | 076b06d1 | Tenants' own ranges, in every interface. One commit mends an older bug, and can go alone: a change of limits never reached a live move's target. | Two of 120 seeds had a VM probe its own address, and that probe is now skipped, which needs a second reader. Two mutants, the audit, the bridge, the race detector and the API's whole suite have not run. Nothing tests it with a restore, `service:api` or the shield. Terraform's search for leaks ignores ranges. Its first two commits do not build alone. |
-
-Three more defects are known only from reading. A lone controller's watch on its own leadership skips a suspend of its machine, so an automatic recovery can run too soon after that.
-`Prepared` omits `followCatchUp`, so a cold host can join up to 1 s late. One failed refresh discards a good description of a sign-in's provider.

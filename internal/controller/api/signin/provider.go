@@ -27,6 +27,8 @@ const (
 	maxAnswer   = 1 << 20
 	// keptFor is how long a provider's description and keys are used, and so how long a key that it has withdrawn may still work.
 	keptFor = 5 * time.Minute
+	// freshFor leaves time for a refresh to fail, and be tried again, while the last description still serves.
+	freshFor = keptFor / 2
 	// failureKeptFor spares a provider that is down, and those who wait for it.
 	failureKeptFor = 2 * time.Second
 	// tradesAtOnce is for codes, and is shared fairly between callers' addresses.
@@ -42,7 +44,8 @@ type provider struct {
 	mu      sync.Mutex
 	known   *oidc.Provider
 	failure error
-	stale   time.Time
+	// stale is when to ask again, and ends when known must no longer be used.
+	stale, ends time.Time
 }
 
 type providerKey struct{ issuer, ca string }
@@ -103,12 +106,18 @@ func (p *provider) describe() (*oidc.Provider, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Now().After(p.stale) {
-		p.known, p.failure = oidc.NewProvider(oidc.ClientContext(context.Background(), p.http), p.issuer)
-		if p.stale = time.Now().Add(keptFor); p.failure != nil {
-			p.stale = time.Now().Add(failureKeptFor)
+		var known *oidc.Provider
+		known, p.failure = oidc.NewProvider(oidc.ClientContext(context.Background(), p.http), p.issuer)
+		if now := time.Now(); p.failure == nil {
+			p.known, p.stale, p.ends = known, now.Add(freshFor), now.Add(keptFor)
+		} else {
+			p.stale = now.Add(failureKeptFor)
 		}
 	}
-	return p.known, p.failure
+	if p.failure != nil && time.Now().After(p.ends) {
+		return nil, p.failure
+	}
+	return p.known, nil
 }
 
 // unreached leaves the cause to the log, since the caller is a stranger.
