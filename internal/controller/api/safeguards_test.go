@@ -120,7 +120,9 @@ func TestTheStatusNamesAScheduleForAsLongAsARestoreHasPausedAnyOfIt(t *testing.T
 	wantPaused := func(when string, want bool) {
 		t.Helper()
 		warnings := apitest.Must(c.Operator.Status(ctx)).Warnings
-		if slices.ContainsFunc(warnings, func(line string) bool { return strings.Contains(line, "is paused") && strings.Contains(line, "acme/db") }) != want {
+		if slices.ContainsFunc(warnings, func(line string) bool {
+			return strings.Contains(line, "is paused") && strings.Contains(line, "acme/db")
+		}) != want {
 			t.Errorf("%s, the warnings are %q", when, warnings)
 		}
 	}
