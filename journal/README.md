@@ -213,6 +213,7 @@ These hold corner cases and mechanisms that are too fine for the manual.
 - [The audit of release 0.5](measurements/audit-0.5.md)
 - [An audit from the outside](measurements/audit.md) (partly superseded)
 - [The baseline](measurements/baseline.md)
+- [The cases of earlier bugs, on 0.6](measurements/cases-0.6.md)
 - [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
 - [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
 - [What the fixes of root causes cost at the peak](measurements/cost-of-root-fixes.md)
