@@ -2425,14 +2425,19 @@ func readPackedSetAPICertificate(r *pack.Reader, x *SetAPICertificate) {
 
 func appendPackedRunSchedules(b []byte, x *RunSchedules) []byte {
 	var has1 uint64
-	has1 |= pack.Bit(bool(x.Watched), 0)
+	has1 |= pack.Bit(x.Watched != 0, 0)
 	b = pack.AppendNumber(b, has1)
+	if has1&(1<<0) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Watched))
+	}
 	return b
 }
 
 func readPackedRunSchedules(r *pack.Reader, x *RunSchedules) {
 	has1 := r.Mask(1)
-	x.Watched = has1&(1<<0) != 0
+	if has1&(1<<0) != 0 {
+		x.Watched = model.Time(r.Number())
+	}
 }
 
 func appendPackedSignIn(b []byte, x *SignIn) []byte {
@@ -6173,7 +6178,7 @@ var (
 		Certificate *model.APICertificate
 	}(SetAPICertificate{})
 	_ = struct {
-		Watched bool
+		Watched model.Time
 	}(RunSchedules{})
 	_ = struct {
 		Identity [32]byte
@@ -6436,4 +6441,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x33d9964a
+const PackedLayout = 0xe1bfc8cc

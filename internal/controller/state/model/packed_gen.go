@@ -488,8 +488,10 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	has1 |= pack.Bit(bool(x.Ranged), 46)
 	has1 |= pack.Bit(x.Safeguards.SnapshotEvery != 0 || x.Safeguards.Keep != 0 || bool(x.Safeguards.Protected) || x.Safeguards.RecoverAfter != 0, 47)
 	has1 |= pack.Bit(x.Recovering != 0, 48)
-	has1 |= pack.Bit(x.Expires != 0, 49)
-	has1 |= pack.Bit(bool(x.ExpiryDoubted), 50)
+	has1 |= pack.Bit(bool(x.KeepDoubted), 49)
+	has1 |= pack.Bit(bool(x.RecoveryDoubted), 50)
+	has1 |= pack.Bit(x.Expires != 0, 51)
+	has1 |= pack.Bit(bool(x.ExpiryDoubted), 52)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -618,14 +620,14 @@ func appendPackedVM(b []byte, x *VM) []byte {
 	if has1&(1<<48) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Recovering))
 	}
-	if has1&(1<<49) != 0 {
+	if has1&(1<<51) != 0 {
 		b = pack.AppendNumber(b, uint64(x.Expires))
 	}
 	return b
 }
 
 func readPackedVM(r *pack.Reader, x *VM) {
-	has1 := r.Mask(51)
+	has1 := r.Mask(53)
 	if has1&(1<<0) != 0 {
 		x.ID = id.VM(r.Number())
 	}
@@ -770,10 +772,12 @@ func readPackedVM(r *pack.Reader, x *VM) {
 	if has1&(1<<48) != 0 {
 		x.Recovering = id.Snapshot(r.Number())
 	}
-	if has1&(1<<49) != 0 {
+	x.KeepDoubted = has1&(1<<49) != 0
+	x.RecoveryDoubted = has1&(1<<50) != 0
+	if has1&(1<<51) != 0 {
 		x.Expires = Time(r.Number())
 	}
-	x.ExpiryDoubted = has1&(1<<50) != 0
+	x.ExpiryDoubted = has1&(1<<52) != 0
 }
 
 func appendPackedSize(b []byte, x *Size) []byte {
@@ -1713,6 +1717,8 @@ var (
 		Ranged          bool
 		Restored        bool
 		ExpiryDoubted   bool
+		KeepDoubted     bool
+		RecoveryDoubted bool
 		Held            Size
 		Placed          id.Version
 		Zone            string
@@ -1881,4 +1887,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xe2675c9f
+const PackedLayout = 0xfeaac90f
