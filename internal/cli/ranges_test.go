@@ -12,6 +12,8 @@ func TestARangeFromItsTenantsCreationToItsRemoval(t *testing.T) {
 	acme.sees("range add 172.20.0.0/24", "enforced")
 	acme.sees("vm create db --address 172.20.0.5", "172.20.0.5")
 	operator.sees("-t beta vm create db --address 172.20.0.5", "172.20.0.5")
+	operator.fails("owner 172.20.0.5", "does not look in tenants' own ranges.*-t TENANT search 172.20.0.5")
+	operator.sees("-t beta search 172.20.0.5", "db")
 	acme.fails("range add 172.20.0.0/16", "overlap")
 	acme.sees("range add 172.20.0.0/16 --replace 172.20.0.0/24", "enforced")
 	acme.sees("range list", `^CIDR\n172.20.0.0/16\n$`)

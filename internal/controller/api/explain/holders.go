@@ -71,7 +71,7 @@ func (s routes) addressOwnerNow(ctx context.Context, a policy.Addr) (*frame.Repl
 		case f != nil:
 			owner, _ = st.Tenant(f.Tenant)
 		default:
-			return out, frame.Fail(client.CodeNotFound, "address", "no VM or tenant has the address %s%s", a, portHint(st, a))
+			return out, frame.Fail(client.CodeNotFound, "address", "no VM or tenant has the address %s%s", a, whereElseToLook(st, a))
 		}
 		out.Tenant, out.TenantName = client.TenantID(owner.ID.String()), owner.Name
 		return out, nil

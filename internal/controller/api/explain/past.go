@@ -57,7 +57,7 @@ func addressOwnerAt(ctx context.Context, s *frame.Server, moment string, a polic
 		tenant, holder := past.Holder(ctx, a)
 		if tenant == id.Fleet {
 			var hint string
-			s.Backend.Peek(func(st *store.View) { hint = portHint(st, a) })
+			s.Backend.Peek(func(st *store.View) { hint = whereElseToLook(st, a) })
 			return frame.Fail(client.CodeNotFound, "address", "no VM or tenant had the address %s then%s", a, hint)
 		}
 		if holder != nil && at != 0 { // it may have been renamed since it got the address

@@ -111,11 +111,14 @@ func (s routes) portOwners(ctx context.Context, in *portRead) (*frame.Reply[clie
 }
 
 // portHint ends the answer that nobody has a whole address.
-func portHint(st *store.View, a policy.Addr) string {
-	if !st.IsNAT(a) {
-		return ""
+func whereElseToLook(st *store.View, a policy.Addr) string {
+	switch {
+	case st.IsNAT(a):
+		return "; a host masquerades its VMs as that, so give the port or the peer too"
+	case a.IsPrivate() && st.Counts().RangedVMs > 0:
+		return fmt.Sprintf("; this does not look in tenants' own ranges, so for those run `palisade -t TENANT search %s`", a)
 	}
-	return "; a host masquerades its VMs as that, so give the port or the peer too"
+	return ""
 }
 
 func (p *portSearch) gap(format string, args ...any) {
