@@ -16,16 +16,17 @@ import (
 // Package state's tests hold each command to recording its effects, and this one holds the API to showing them.
 func TestEveryFieldOfARecordIsShown(t *testing.T) {
 	const shownElsewhere = "Record.Deleted Record.Machines Record.Resumes Record.Waits Record.Confirms Record.WaitsForVMs Record.Completes Record.Failure " +
-		"Record.VMEvents Record.HostEvents Record.Concerns Record.Lag Record.Old Record.Enforced Record.Version GroupChange.Before GroupChange.EndsBefore ObjectChange.Deleted VMFacts.Groups"
+		"Record.VMEvents Record.HostEvents Record.Concerns Record.Lag Record.Old Record.Enforced Record.Version GroupChange.Before GroupChange.EndsBefore ObjectChange.Deleted VMFacts.Groups VMFacts.Ranged"
 	record := &model.Record{
 		Groups:  []model.GroupChange{{Name: "g", Description: new("d")}},
 		VMs:     []model.VMChange{{After: &model.VMFacts{}}, {Before: &model.VMFacts{}, After: &model.VMFacts{}, Did: []string{"start"}}},
 		Objects: []model.ObjectChange{{}},
+		Ranges:  &model.RangeChange{After: model.Ranges{{}}},
 	}
 	describe := func() client.AuditEntry {
 		return describeRecord(nil, record, true, func(*client.AuditDetail) bool { return true })
 	}
-	for _, part := range []any{record, &record.Groups[0], &record.VMs[1], record.VMs[0].After, &record.Objects[0]} {
+	for _, part := range []any{record, &record.Groups[0], &record.VMs[1], record.VMs[0].After, &record.Objects[0], record.Ranges} {
 		for field, value := range reflect.ValueOf(part).Elem().Fields() {
 			name := reflect.TypeOf(part).Elem().Name() + "." + field.Name
 			if !field.IsExported() || slices.Contains(strings.Fields(shownElsewhere), name) {
