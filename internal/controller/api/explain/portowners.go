@@ -110,7 +110,7 @@ func (s routes) portOwners(ctx context.Context, in *portRead) (*frame.Reply[clie
 	return &frame.Reply[client.PortOwners]{Body: p.out}, nil
 }
 
-// portHint ends the answer that nobody has a whole address.
+// whereElseToLook ends the answer that nobody has a whole address.
 func whereElseToLook(st *store.View, a policy.Addr) string {
 	switch {
 	case st.IsNAT(a):
