@@ -31,12 +31,13 @@ New fields changed what the state's random histories draw. One then showed an ol
 
 ## What a second reading found
 
-It looked for every place where an address alone stands for a VM, and found no leak in either filter. It found four faults elsewhere.
+It looked for every place where an address alone stands for a VM, and found no leak in either filter. It found five faults elsewhere.
 
 | fault | mend |
 | --- | --- |
 | The guard against a block list that covers a tenant's own VMs went by the pools alone. | It also goes by the tenant's ranges. |
 | `audit --address` left out what a pool's VM did with an address that a range later held. | For such an address it filters the tenant's whole trail. |
+| A change of ranges went through all the tenant's VMs, as did a create in a full range, and each was charged as one edit. | The first leaps over the ranges that stay. The second is charged for the VMs that it passes on average. |
 | Two `palisade_range` resources could have one range, and the destroy of one took it from both. | A create refuses a range that the tenant has. |
 | Terraform's search for leaks knew no ranges, and took it that no rule for one address can match a new VM. | A flow with the outside needs each range that holds it to be gone or yet to come, and a new VM has the address that it asks for. |
 

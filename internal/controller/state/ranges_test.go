@@ -38,3 +38,14 @@ func TestARangeWaitsUntilHostsHaveClearedAPoolsAddressInIt(t *testing.T) {
 	f.clear(f.tenant)
 	f.change(change.Edit{AddRange: &network})
 }
+
+func TestARangeIsJudgedByTheVMsBeyondTheOthers(t *testing.T) {
+	f := newFixture(t, 2, "10.0.1.0/29")
+	low, high, both, wider := prefix("10.0.0.0/25"), prefix("10.0.0.128/25"), prefix("10.0.0.0/24"), prefix("10.0.0.0/23")
+	f.change(createVM("pooled"))
+	f.change(change.Edit{AddRange: &both}, createVM("first"), change.Edit{CreateVM: &change.CreateVM{Name: "last", Addr: high.Addr + 1}})
+	f.refused(f.edits(change.Edit{RemoveRange: &both}, change.Edit{AddRange: &wider}), model.CodeConflict, "VM pooled")
+	f.refused(f.edits(change.Edit{RemoveRange: &both}, change.Edit{AddRange: &low}), model.CodeInUse, "VM last")
+	f.refused(f.edits(change.Edit{RemoveRange: &both}, change.Edit{AddRange: &high}), model.CodeInUse, "VM first")
+	f.change(change.Edit{RemoveRange: &both}, change.Edit{AddRange: &low}, change.Edit{AddRange: &high})
+}

@@ -61,8 +61,11 @@ func (c *CreateVM) check() *model.Error {
 func (c *CreateVM) weigh(s *scale) {
 	s.carries(c.Groups...)
 	s.Grants = true
-	s.NewVMs += max(c.Count, 1)
 	vms := min(max(c.Count, 1), model.MaxVMsPerChange)
+	if c.Addr == 0 {
+		s.searchesRanges(vms)
+	}
+	s.NewVMs += max(c.Count, 1)
 	s.list(vms - 1)
 	s.indexes(vms)
 }

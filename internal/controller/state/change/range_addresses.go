@@ -22,8 +22,11 @@ func (ed *Editor) addressInRanges(created []*model.VM) *model.Error {
 		asked[v.Addr] = v
 	}
 	needed := len(others)
+	if needed == 0 {
+		return nil
+	}
 	ed.eachFree(func(a policy.Addr) bool {
-		if len(others) > 0 && asked[a] == nil {
+		if asked[a] == nil {
 			others[0].Addr, ed.LastRanged, others = a, a, others[1:]
 		}
 		return len(others) > 0
@@ -59,6 +62,22 @@ func (ed *Editor) claim(a policy.Addr, rival *model.VM) *model.Error {
 		return model.Refuse(model.CodeInUse, "address", "VM %s has the address %s already", rival.Name, a)
 	}
 	return nil
+}
+
+// searchesRanges weighs the search for some more free addresses. A change goes round at most once, which passes every VM and finds all that are free.
+func (s *scale) searchesRanges(wanted int) {
+	const addrsPerEdit = 100
+	if s.state == nil {
+		return
+	}
+	t, size := s.state.TenantOrNone(s.change.Tenant), 0
+	for _, r := range t.Ranges {
+		size += int(r.Last() - r.Addr - 1)
+	}
+	taken := min(t.Usage.VMs, size)
+	free := max(size-taken, 1)
+	passed := func(found int) int { return taken * min(max(found, 0), free) / free / addrsPerEdit }
+	s.list(max(passed(s.NewVMs+wanted)-passed(s.NewVMs), 0))
 }
 
 // eachFree goes once round the addresses that no stored VM has, from the last that was drawn, for as long as visit returns true.

@@ -122,11 +122,9 @@ func (ed *Editor) checkRanges() *model.Error {
 
 func (ed *Editor) checkFreeOfPools(r policy.Prefix) (err *model.Error) {
 	t, ledger := ed.Tenant, ed.base.Ledger()
-	ledger.Facts(t.ID).AddrsIn(r, r.Addr, func(a policy.Addr) bool {
-		if !t.Ranges.Contain(a) {
-			err = model.Refuse(model.CodeConflict, "cidr", "%s holds %s, which VM %s has from a pool; choose another range, or delete that VM first", r, a, ed.base.VMAt(t.ID, a).Name)
-		}
-		return err == nil
+	ed.eachAddrIn(r, t.Ranges, func(a policy.Addr) bool {
+		err = model.Refuse(model.CodeConflict, "cidr", "%s holds %s, which VM %s has from a pool; choose another range, or delete that VM first", r, a, ed.base.VMAt(t.ID, a).Name)
+		return false
 	})
 	if a := ledger.ClearsPoolAddress(t.ID, r); err == nil && a != 0 {
 		err = model.Refuse(model.CodeInUse, "cidr", "%s holds %s, which a deleted VM had from a pool, and hosts have yet to clear that; try again shortly", r, a)
@@ -135,16 +133,29 @@ func (ed *Editor) checkFreeOfPools(r policy.Prefix) (err *model.Error) {
 }
 
 func (ed *Editor) checkVacated(r policy.Prefix) (err *model.Error) {
-	ed.base.Ledger().Facts(ed.Tenant.ID).AddrsIn(r, r.Addr, func(a policy.Addr) bool {
-		if ed.ranges.Contain(a) {
-			return true
-		}
+	ed.eachAddrIn(r, ed.ranges, func(a policy.Addr) bool {
 		if v := ed.vm(ed.base.RangedID(ed.Tenant.ID, a)); v != nil {
 			err = model.Refuse(model.CodeInUse, "cidr", "VM %s has the address %s in the range %s; delete the range's VMs first, or add a range that holds them in the same change", v.Name, a, r)
 		}
 		return err == nil
 	})
 	return err
+}
+
+// eachAddrIn visits the stored VMs' addresses in a network, for as long as visit returns true. It leaps over some ranges, however many VMs they have.
+func (ed *Editor) eachAddrIn(network policy.Prefix, except model.Ranges, visit func(policy.Addr) bool) {
+	facts := ed.base.Ledger().Facts(ed.Tenant.ID)
+	for next, more := network.Addr, true; more; {
+		more = false
+		facts.AddrsIn(network, next, func(a policy.Addr) bool {
+			r, excepted := except.Holding(a)
+			if !excepted {
+				return visit(a)
+			}
+			next, more = r.Last()+1, r.Last() < network.Last()
+			return false
+		})
+	}
 }
 
 // settleRanges follows the ops of VMs, so that the ledger sees a deleted VM in the range that goes with it.

@@ -245,6 +245,7 @@ func main() {
 	r.tryTheLargest()
 	r.tryExpiries()
 	r.tryLists()
+	r.tryRanges()
 	if r.surprises != nil {
 		log.Fatal(r.surprises)
 	}
