@@ -254,7 +254,7 @@ func TestCluster(t *testing.T) {
 
 	step("APrivateNetwork", func(u user) {
 		const server = "192.168.7.1"
-		u.ok(ip("address add %s dev lo", server)())
+		u.ok(ip("address replace %s dev lo", server)())
 		u.pingIsDropped("acme", "web", server, "web")
 		if out := u.run("vm drops web") + u.run("explain web %s icmp", server); !strings.Contains(out, "closed_network") || !strings.Contains(out, "closed to VMs") {
 			u.Errorf("the drops and explain say %q", out)
