@@ -53,6 +53,7 @@ func (c *Core) Prepared(now time.Time, a *Aside) {
 	if i, lags := c.searchLag(t); !lags || c.behind[i].aside != a || c.needsReset() {
 		return
 	}
+	wasCatchingUp := c.catchesUp(now)
 	err := c.catchUp(now, a.Edit, a.to)
 	switch {
 	case err != nil || a.received == a.to:
@@ -66,6 +67,7 @@ func (c *Core) Prepared(now time.Time, a *Aside) {
 		return
 	}
 	c.wantSkipped(c.head)
+	c.followCatchUp(now, wasCatchingUp)
 	c.useGrants(now)
 	c.sendSealed(&c.link, c.replica, c.route.witness, c.acknowledgement(now, 0))
 }
