@@ -20,3 +20,6 @@ In the failed run, the steps before it had taken over three times as long as usu
 These are single runs on a busy machine.
 
 **Not done.** The new agent could renew before it has loaded its programs, since the old ones use the same maps. But it must first end the flows that are in doubt, which needs the sweeper.
+
+**The margin.** The package passes on one core. On half of one, `TestCluster/AgentRestart` loses an echo, and the controllers of `TestALargeChangeCostsAnotherTenantNoPacket` refuse its revocations.
+A bound of 32 open revocations ended those refusals, but the test then ran out of time, and on one core it took as long as before. So the test stays as it was.

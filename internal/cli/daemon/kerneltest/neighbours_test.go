@@ -28,13 +28,9 @@ func crowdedPolicy(rules, turn int) string {
 	return file.String()
 }
 
-// revocations is the most that go with one change.
-const revocations = 900
-
 // besideLargestChanges has one tenant replace all its rules again and again, on the hosts of another, which
-// must lose no packet. It returns how long the other's revocations took, of which one starts every 10 ms during each change,
-// unless so many are open already.
-func besideLargestChanges(u user, vms, rules, mostOpen int, again func() bool) (waits []time.Duration) {
+// must lose no packet. It returns how long the other's revocations took, of which one starts every 10 ms during each change.
+func besideLargestChanges(u user, vms, rules int, again func() bool) (waits []time.Duration) {
 	namespacetest.Needs(u, "nsenter", "ping")
 	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 3, Hosts: 3, Pool: "10.64.0.0/24", Kernel: true})
 	u.ok(err)
@@ -64,7 +60,7 @@ func besideLargestChanges(u user, vms, rules, mostOpen int, again func() bool) (
 
 	for turn := 1; again(); turn++ {
 		edits = nil
-		for port := range revocations {
+		for port := range 900 {
 			rule := client.Rule{Direction: "ingress", Protocol: "tcp", Ports: client.Ports(fmt.Sprint(port + 1)), PeerGroup: "default"}
 			edits = append(edits, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: rule}})
 		}
@@ -75,7 +71,6 @@ func besideLargestChanges(u user, vms, rules, mostOpen int, again func() bool) (
 
 		var mu sync.Mutex
 		var calls sync.WaitGroup
-		open := make(chan struct{}, mostOpen)
 		applying, applied := context.WithCancel(u.ctx)
 		calls.Go(func() {
 			defer applied()
@@ -85,9 +80,7 @@ func besideLargestChanges(u user, vms, rules, mostOpen int, again func() bool) (
 		})
 		for tick := time.Tick(10 * time.Millisecond); applying.Err() == nil && len(granted) > 0; granted = granted[1:] {
 			rule, due := granted[0].Rule, <-tick
-			open <- struct{}{}
 			calls.Go(func() {
-				defer func() { <-open }()
 				if _, err := acme.RemoveRule(u.ctx, "default", rule); err != nil {
 					u.Error(err)
 				}
@@ -104,17 +97,16 @@ func besideLargestChanges(u user, vms, rules, mostOpen int, again func() bool) (
 }
 
 // It is not parallel, since the hub has one place for each host.
-// Controllers that are short of CPU may refuse a load that does not heed their pace, so its revocations are bounded.
 func TestALargeChangeCostsAnotherTenantNoPacket(t *testing.T) {
 	turns := 0
-	besideLargestChanges(newUser(t), 3, 6400, 32, func() bool { turns++; return turns <= 2 })
+	besideLargestChanges(newUser(t), 3, 6400, func() bool { turns++; return turns <= 2 })
 }
 
 // Replacing 25,000 rules makes 50,000 edits, which is the most that a change may.
 func BenchmarkRevocationBesideTheLargestChange(b *testing.B) {
 	for _, rules := range []int{6400, 25_000} {
 		b.Run(fmt.Sprint(rules, "Rules"), func(b *testing.B) {
-			waits := besideLargestChanges(newUser(b), 180, rules, revocations, b.Loop)
+			waits := besideLargestChanges(newUser(b), 180, rules, b.Loop)
 			slices.Sort(waits)
 			b.ReportMetric(float64(len(waits)), "revocations")
 			for unit, percent := range map[string]int{"p50-ms": 50, "p99-ms": 99, "max-ms": 100} {
