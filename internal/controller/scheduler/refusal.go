@@ -116,14 +116,9 @@ func (s *Scheduler) hostsRefuse(now time.Time, r *Request) bool {
 // neverRefused is true of a huge revocation, such as a quarantine. The slot already spaces those out.
 func neverRefused(r *Request) bool { return r.Class == Revocation && r.needsSlot() }
 
-// checkWaits looks at each request once for each timing.Retry that it waits.
+// checkWaits ends the waits that have lasted too long.
 func (s *Scheduler) checkWaits(now time.Time) {
-	for len(s.checks) > 0 && !now.Before(s.checks[0].at) {
-		t := s.checks[0].ticket
-		s.checks[0], s.checks = check{}, s.checks[1:]
-		if t.Outcome != Waiting {
-			continue
-		}
+	for t := s.checks.take(now); t != nil; t = s.checks.take(now) {
 		if outcome := s.overdue(now, t); outcome != Waiting {
 			s.drop(now, t, outcome)
 			if outcome == Overloaded {
@@ -132,7 +127,7 @@ func (s *Scheduler) checkWaits(now time.Time) {
 			s.decided = append(s.decided, t)
 			continue
 		}
-		s.checks = append(s.checks, check{t, now.Add(timing.Retry)})
+		s.checks.repeat(now, t, s.waiting)
 		if skipsSlot(now, t) {
 			s.urgent.setParked(now, t.flow, false)
 		}

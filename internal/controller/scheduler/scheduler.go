@@ -49,19 +49,14 @@ type Scheduler struct {
 
 	// aheadOfLeader are writes that this replica has applied, while the leader is behind and has not.
 	aheadOfLeader []*Ticket
-	// checks has each waiting request once, in the order of when to ask next whether it may wait on.
-	checks  []check
+
+	checks  checks
 	tickets uint64
 	waiting int
 	decided []*Ticket
 
 	stats     Stats
 	countedAt time.Time
-}
-
-type check struct {
-	ticket *Ticket
-	at     time.Time
 }
 
 // New returns a scheduler with nothing in it.
@@ -112,7 +107,7 @@ func (s *Scheduler) Submit(now time.Time, r Request) (*Ticket, Outcome) {
 	}
 	l.queue(now, t.flow, t.price())
 	t.flow.review()
-	s.checks = append(s.checks, check{t, now.Add(timing.Retry)})
+	s.checks.add(now, t)
 	return t, Waiting
 }
 
@@ -211,25 +206,19 @@ func (s *Scheduler) Step(now time.Time) Effects {
 	for s.unpark(now, &s.slot.woken); s.startNext(now); {
 		s.unpark(now, &s.slot.woken)
 	}
-	for len(s.checks) > 0 && s.checks[0].ticket.Outcome != Waiting {
-		s.checks[0], s.checks = check{}, s.checks[1:]
-	}
 	if s.waiting == 0 {
 		s.usage.demand.calm(now)
-		s.checks = nil // its array may be far longer than its capacity says
+		s.checks = checks{} // its arrays may be far longer than their capacities say
 	}
 	s.recovery.noteLine(now, s.urgent.pace.age+s.ordinary.pace.age > timing.Beat)
-	out := Effects{Decided: s.decided, Send: s.slot.outbox, Again: s.slot.again}
-	if len(s.checks) > 0 {
-		out.Again = earlier(out.Again, s.checks[0].at)
-	}
+	out := Effects{Decided: s.decided, Send: s.slot.outbox, Again: earlier(s.slot.again, s.checks.next())}
 	s.decided, s.slot.outbox = slim.Slice(s.decided[:0]), nil
 	return out
 }
 
 // earlier takes zero for never.
 func earlier(a, b time.Time) time.Time {
-	if a.IsZero() || b.Before(a) {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
 		return b
 	}
 	return a

@@ -86,8 +86,9 @@ func (u *usage) tick(now time.Time) {
 // underShare reports whether the tenant of a request, with all that it has waiting, is within its fair share.
 func (s *Scheduler) underShare(now time.Time, r *Request, waited bool) bool {
 	u, tenant := &s.usage, r.Tenant
-	// Working the shares out takes about 0.2 µs a tenant, and may have a fiftieth of the time.
-	if now.Sub(u.sharesAt) >= min(time.Duration(len(u.tenants))*10*time.Microsecond+timing.Step, timing.Retry/2) {
+	// Working the shares out takes about 0.2 µs a tenant, and as long for each request that waits. It may have a fiftieth of the time.
+	const each = 10 * time.Microsecond
+	if now.Sub(u.sharesAt) >= max(min(time.Duration(len(u.tenants))*each+timing.Step, timing.Retry/2), time.Duration(s.waiting)*each) {
 		s.workOutShares(now)
 	}
 	own, shares := u.tenants[tenant], u.ordinary
