@@ -52,6 +52,8 @@ type Placer struct {
 	unsorted []model.Diff[store.Slot]
 	// arriving counts the VMs that have been placed, by their image and host.
 	arriving map[BaseOnHost]int
+	// brought has what the command has placed, by tenant and host.
+	brought map[tenantOnHost]store.Share
 	// OneTenant says that the command is a tenant's change.
 	OneTenant bool
 }
@@ -109,11 +111,12 @@ func (p *Placer) Crowded(s store.Slot) bool {
 	return tenants >= policy.MaxTenants
 }
 
-// Choose gives a VM the least loaded open host that has room and is within its bounds, or returns zero.
+// Choose gives a VM the least loaded open host that has room and is within its bounds, or one that it is gathered on, or returns zero.
 func (p *Placer) Choose(v *model.VM, avoid id.Host) id.Host {
 	best := p.Find(v, avoid)
 	if best != 0 {
 		p.Count(best, p.Need(v), +1)
+		p.bring(v, best)
 		p.spreads.Edit(p.gen, v, func(g *model.SpreadGroup, gen cow.Generation, v *model.VM) { g.Seats.Set(gen, best, v.ID) })
 	}
 	return best
@@ -121,20 +124,26 @@ func (p *Placer) Choose(v *model.VM, avoid id.Host) id.Host {
 
 func (p *Placer) Find(v *model.VM, avoid id.Host) id.Host {
 	n, b := p.Need(v), p.base.BoundsOf(v, &p.spreads)
+	admits := func(s store.Slot) bool {
+		return s.Host != avoid && s.Load < 1e6 && b.AllowHost(s.Host) && p.fits(s, n) && !p.Crowded(s)
+	}
 	var best store.Slot
 	for _, t := range p.sorted().Trees {
 		if !t.Slot.Takes(n) || !b.AllowZone(t.Slot.Zone) {
 			continue
 		}
 		t.Visit(n.Least(), func(s store.Slot) bool {
-			suits := s.Host != avoid && s.Load < 1e6 && b.AllowHost(s.Host) && p.fits(s, n) && !p.Crowded(s)
+			suits := admits(s)
 			if suits && (best.Host == 0 || s.Before(&best)) {
 				best = s
 			}
 			return !suits
 		})
 	}
-	return best.Host
+	if best.Host == 0 {
+		return 0
+	}
+	return p.gather(v, n, best, func(s store.Slot) bool { return b.AllowZone(s.Zone) && admits(s) })
 }
 
 // outOfBounds says why choose found no host for a VM that would have one but for its zone or its spread group. Otherwise it returns nil.
@@ -224,6 +233,7 @@ func (p *Placer) Bind(diff model.Diff[model.VM]) *model.Error {
 		return model.Refuse(model.CodeNoCapacity, "", "the host of VM %s has no room for %s", v.Name, n)
 	}
 	p.Count(h.ID, n, +1)
+	p.bring(v, h.ID)
 	return nil
 }
 

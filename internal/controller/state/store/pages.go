@@ -20,6 +20,7 @@ const (
 	keyDotted               // fromTheRoot of a name with a dot: how many have it, which within one change may be two
 	keyUse                  // a group, and one of the uses below
 	keyProtected            // a VM that is protected: nothing
+	keyShare                // a host's place in the ring: the Share
 	keyGroup                // an id: the group
 	keyVM                   // an id: the VM
 )

@@ -178,6 +178,10 @@ func (s *Txn) storeInTenant(v, was, now *model.VM) {
 	if was.Safeguards.Protected != now.Safeguards.Protected {
 		include(&t.pages, s.gen, newKey().kind(keyProtected).vm(v.ID), nil, now.Safeguards.Protected)
 	}
+	if was.Host != now.Host || was.Footprint() != now.Footprint() {
+		t.countShare(s.gen, was, -1)
+		t.countShare(s.gen, now, +1)
+	}
 	t.Usage.TextBytes += now.TextBytes() - was.TextBytes()
 	t.Usage.DiskMiB += now.AllDisksMiB() - was.AllDisksMiB()
 	t.Usage.VMs += model.CountTrue(now != &NoVM) - model.CountTrue(was != &NoVM)
