@@ -410,6 +410,7 @@ func checkIndexes(t *testing.T, s *Live) {
 			u.DiskMiB += d.SizeMiB * model.CountTrue(d.Replaced && d.Tenant == tenant.ID)
 		}
 		equal(t, "usage", tenant.Usage, u)
+		checkShares(t, s, tenant)
 		equal(t, "names", [2]int{len(tenant.VMNames().IDs()), len(tenant.GroupNames().IDs())}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
 		for _, a := range s.Awaited(tenant.ID) {
 			equal(t, "a record that waits is enforced", s.Enforced(tenant.ID, a.Version), false)
