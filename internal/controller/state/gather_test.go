@@ -40,16 +40,34 @@ func (f *fixture) oneOnEach(tenant id.Tenant, hosts []id.Host, size model.Size) 
 	}
 }
 
-func TestALargeTenantsVMsAreGatheredWithinLimits(t *testing.T) {
-	const hosts, held, added = 1400, 1100, 200
-	fleet := newFixture(t, 0, "10.0.0.0/16")
+// newZonedFleet is newFixture for many hosts.
+func newZonedFleet(t testing.TB, hosts, cpus int, zoneOf func(int) int) *fixture {
+	fleet := newFixture(t, 0, "10.0.0.0/12")
 	for i := range hosts {
 		name := fmt.Sprint("host-", i)
-		h := fleet.step(apply.Command{EnrolHost: &apply.EnrolHost{Name: name, Capacity: model.Size{CPUs: 64, MemoryMiB: 64 << 10}, Key: model.HashToken(name)}}).Host
+		h := fleet.step(apply.Command{EnrolHost: &apply.EnrolHost{Name: name, Capacity: model.Size{CPUs: cpus, MemoryMiB: cpus << 10}, Key: model.HashToken(name)}}).Host
 		fleet.step(apply.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: time.Second}}})
-		fleet.step(apply.Command{UpdateHost: &apply.UpdateHost{Host: h, Zone: fmt.Sprint("z", i%3)}})
+		fleet.step(apply.Command{UpdateHost: &apply.UpdateHost{Host: h, Zone: fmt.Sprint("z", zoneOf(i))}})
 		fleet.hostIDs = append(fleet.hostIDs, h)
 	}
+	return fleet
+}
+
+func TestGatheringLeavesATenantsFirstZone(t *testing.T) {
+	f := newZonedFleet(t, 2200, 64, func(i int) int { return i / 1100 })
+	f.oneOnEach(f.tenant, f.hostIDs[:1100], model.Size{})
+	made, inFirst := f.step(f.edits(createVMs("", 400))), 0
+	for _, v := range made.VMs {
+		inFirst += model.CountTrue(f.ZoneOf(f.FindVM(v)) == "z0")
+	}
+	if inFirst < 160 || inFirst > 240 {
+		t.Errorf("%d of 400 VMs went to the first of two equal zones", inFirst)
+	}
+}
+
+func TestALargeTenantsVMsAreGatheredWithinLimits(t *testing.T) {
+	const held, added = 1100, 200
+	fleet := newZonedFleet(t, 1400, 64, func(i int) int { return i % 3 })
 	neighbour := fleet.newTenant("neighbour")
 	for name, c := range map[string]struct {
 		held      int        // hosts that have the tenant
@@ -113,13 +131,8 @@ func BenchmarkJobDeliveries(b *testing.B) {
 		b.Run(fmt.Sprint("after ", had), func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				f := newFixture(b, 0, "10.0.0.0/12")
-				for range hosts {
-					f.join(f.enrol(model.Size{CPUs: 128, MemoryMiB: 512 << 10}))
-				}
-				for _, h := range f.hostIDs[:had] {
-					f.step(f.edits(change.Edit{CreateVM: &change.CreateVM{Host: h}}))
-				}
+				f := newZonedFleet(b, hosts, 128, func(i int) int { return i % 3 })
+				f.oneOnEach(f.tenant, f.hostIDs[:had], model.Size{})
 				f.enforce()
 				b.StartTimer()
 				deliveries, loads, loaded := 0, 0, 0

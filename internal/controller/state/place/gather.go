@@ -14,7 +14,7 @@ const (
 	// The tenant is given at most one in hostParts of a host's CPUs, and of its memory.
 	hostParts = 4
 	// A search ends after so many of the tenant's hosts, or once so many of them would do.
-	mostLooks, enoughChoices = 32, 3
+	mostLooks, enoughChoices = 64, 2
 )
 
 type tenantOnHost struct {
@@ -22,15 +22,23 @@ type tenantOnHost struct {
 	host   id.Host
 }
 
-// MostTogether is how many VMs of a tenant of some size may be gathered on one host.
-func MostTogether(vms int) int { return max(1, vms/tenantParts) }
-
-// gather returns a host of the VM's tenant to take the place of the least loaded one, or else that one.
-// The host must keep half as much of itself free as that one has.
-func (p *Placer) gather(v *model.VM, n store.Need, least store.Slot, suits func(store.Slot) bool) id.Host {
+// gather returns the host that takes the place of the least loaded one, or else that one.
+// It must keep half as much of itself free as that one has.
+func (p *Placer) gather(v *model.VM, n store.Need, least store.Slot, inZone func(string) bool, suits func(store.Slot) bool) id.Host {
 	t := p.base.TenantOrNone(v.Tenant)
-	most := MostTogether(t.Usage.VMs)
-	if most == 1 || t.ShareOn(least.Host).VMs > 0 {
+	most, fullest := t.Usage.VMs/tenantParts, (1e6+least.Load)/2
+	if most < 2 {
+		return least.Host
+	}
+	roomy := func(s store.Slot) bool { return s.With(p.on(s.Host, n), 1).Load <= fullest }
+	// The tenant's first hosts may all be in one zone, which must not get all its later VMs for that.
+	if zone := p.base.ZoneByLot(uint64(v.ID)); inZone(zone) {
+		drawn := func(z string) bool { return z == zone }
+		if there := p.leastLoaded(n, drawn, suits); there.Host != 0 && roomy(there) {
+			least, inZone = there, drawn
+		}
+	}
+	if t.ShareOn(least.Host).VMs > 0 {
 		return least.Host
 	}
 	best, looks, choices := least, 0, 0
@@ -39,15 +47,16 @@ func (p *Placer) gather(v *model.VM, n store.Need, least store.Slot, suits func(
 			break
 		}
 		share = share.Plus(p.brought[tenantOnHost{v.Tenant, h}], 1).Plus(store.ShareOf(v), 1)
-		if share.VMs > most || !p.base.HostEntry(h).Open() {
+		if share.VMs > most {
 			continue
 		}
-		s := p.Slot(h)
-		if !share.Times(hostParts).Within(s.Capacity.Size) || s.With(p.on(h, n), 1).Load > (1e6+least.Load)/2 || !suits(s) {
+		if host := p.base.HostEntry(h); !inZone(host.Zone) || !host.Open() || !share.Times(hostParts).Within(host.Capacity) {
 			continue
 		}
-		if choices++; choices == 1 || s.Before(&best) {
-			best = s
+		if s := p.Slot(h); roomy(s) && suits(s) {
+			if choices++; choices == 1 || s.Before(&best) {
+				best = s
+			}
 		}
 	}
 	return best.Host

@@ -124,26 +124,31 @@ func (p *Placer) Choose(v *model.VM, avoid id.Host) id.Host {
 
 func (p *Placer) Find(v *model.VM, avoid id.Host) id.Host {
 	n, b := p.Need(v), p.base.BoundsOf(v, &p.spreads)
-	admits := func(s store.Slot) bool {
+	suits := func(s store.Slot) bool {
 		return s.Host != avoid && s.Load < 1e6 && b.AllowHost(s.Host) && p.fits(s, n) && !p.Crowded(s)
 	}
-	var best store.Slot
+	least := p.leastLoaded(n, b.AllowZone, suits)
+	if least.Host == 0 {
+		return 0
+	}
+	return p.gather(v, n, least, b.AllowZone, suits)
+}
+
+// leastLoaded returns a slot with no host if none suits.
+func (p *Placer) leastLoaded(n store.Need, inZone func(string) bool, suits func(store.Slot) bool) (best store.Slot) {
 	for _, t := range p.sorted().Trees {
-		if !t.Slot.Takes(n) || !b.AllowZone(t.Slot.Zone) {
+		if !t.Slot.Takes(n) || !inZone(t.Slot.Zone) {
 			continue
 		}
 		t.Visit(n.Least(), func(s store.Slot) bool {
-			suits := admits(s)
-			if suits && (best.Host == 0 || s.Before(&best)) {
+			found := suits(s)
+			if found && (best.Host == 0 || s.Before(&best)) {
 				best = s
 			}
-			return !suits
+			return !found
 		})
 	}
-	if best.Host == 0 {
-		return 0
-	}
-	return p.gather(v, n, best, func(s store.Slot) bool { return b.AllowZone(s.Zone) && admits(s) })
+	return best
 }
 
 // outOfBounds says why choose found no host for a VM that would have one but for its zone or its spread group. Otherwise it returns nil.

@@ -19,6 +19,17 @@ func (s *View) Zones(cursor string, limit int) model.Page[model.Zone] {
 // ZoneOf returns the zone of a VM's host.
 func (s *View) ZoneOf(v *model.VM) string { return s.hosts.Get(v.Host).Zone }
 
+// ZoneByLot returns the zone of the host that a random number picks, in a fleet that has some.
+func (s *View) ZoneByLot(lot uint64) string {
+	left := int(lot % uint64(s.HostCount()))
+	for zone, hosts := range s.zones.All() {
+		if left -= hosts; left < 0 {
+			return zone
+		}
+	}
+	return ""
+}
+
 func (s *Txn) CountInZone(zone string, by int) {
 	if hosts := s.zones.Get(zone) + by; zone == "" || hosts == 0 {
 		s.zones.Delete(s.gen, zone)
