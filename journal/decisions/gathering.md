@@ -64,3 +64,6 @@ The bench names the hosts of its first load, so both fleets began alike. Only th
 
 The job no longer waits for hosts. It waits for the log's window, which the full machine had narrowed. Over 1% of others' revocations were refused in both runs.
 The drops were not traced, and neither was the last row, where one run cannot tell the code from chance.
+
+One more run, of the new code alone, had the whole job beside 60,000 VMs and 500 changes a second. It refused 5,057 of 36,132 changes, and the median create took 701 ms. Others' revocations took 253 / 671 ms at p50 / p99.
+Writes waited 2,288 times for the tenant's part of the window, and 826 for credit. The machine was 18% idle, lost 92 core-seconds to its host, and could not keep time. So the tenant's part is the next suspect.
