@@ -3,7 +3,6 @@ package cow
 import (
 	"bytes"
 	"iter"
-	"slices"
 )
 
 // Difference is a key whose value differs between two trees. A value is nil where the key is missing.
@@ -12,7 +11,7 @@ type Difference struct{ Key, Before, After []byte }
 // Since yields, in order, what differs from another tree. It skips all that the two share, so for an earlier copy its cost is that of the writes since.
 func (t Tree) Since(earlier Tree) iter.Seq[Difference] {
 	return func(yield func(Difference) bool) {
-		was, now := cursorAt(earlier), cursorAt(t)
+		was, now := cursor{next: earlier}, cursor{next: t}
 		for {
 			skipShared(&was, &now)
 			var d Difference
@@ -36,34 +35,37 @@ func (t Tree) Since(earlier Tree) iter.Seq[Difference] {
 	}
 }
 
-// cursor is what is left of a tree: the rest of a leaf, unless that is nil, and then some subtrees, from the last to the first.
-type cursor struct {
-	leaf  *page
-	at    int
-	ahead []Tree
-}
+// maxHeight is out of reach, since each level takes over ten times as many writes as the one below.
+const maxHeight = 16
 
-func cursorAt(t Tree) cursor {
-	if t.root == nil {
-		return cursor{}
+// cursor is what is left of a tree: the rest of a leaf, unless that is nil, and then a subtree, unless that is empty, and all that follows it.
+type cursor struct {
+	leaf *page
+	at   int
+	next Tree
+	// path has the branches above next, from the root, and the index of the child that leads there.
+	path [maxHeight]struct {
+		branch *branch
+		child  int
 	}
-	return cursor{ahead: append(make([]Tree, 0, 1+t.height*branchSize), t)}
+	depth int
 }
 
 // skipShared leaves each cursor in a leaf, or at its end.
 func skipShared(a, b *cursor) {
-	for a.leaf == nil && b.leaf == nil && len(a.ahead) > 0 && len(b.ahead) > 0 {
-		switch x, y := a.ahead[len(a.ahead)-1], b.ahead[len(b.ahead)-1]; {
-		case x == y:
-			a.ahead, b.ahead = a.ahead[:len(a.ahead)-1], b.ahead[:len(b.ahead)-1]
-		case x.height >= y.height:
+	for a.leaf == nil && b.leaf == nil && !a.next.Empty() && !b.next.Empty() {
+		switch {
+		case a.next == b.next:
+			a.skip()
+			b.skip()
+		case a.next.height >= b.next.height:
 			a.open()
 		default:
 			b.open()
 		}
 	}
 	for _, c := range [...]*cursor{a, b} {
-		for c.leaf == nil && len(c.ahead) > 0 {
+		for c.leaf == nil && !c.next.Empty() {
 			c.open()
 		}
 	}
@@ -71,16 +73,26 @@ func skipShared(a, b *cursor) {
 
 // open goes down into the next subtree.
 func (c *cursor) open() {
-	next := c.ahead[len(c.ahead)-1]
-	c.ahead = c.ahead[:len(c.ahead)-1]
-	if next.height == 0 {
-		c.leaf, c.at = (*page)(next.root), 0
+	if c.next.height == 0 {
+		c.leaf, c.at = (*page)(c.next.root), 0
+		c.skip()
 		return
 	}
-	b := (*branch)(next.root)
-	for _, child := range slices.Backward(b.children[:b.bounds.count]) {
-		c.ahead = append(c.ahead, Tree{child, next.height - 1})
+	b := (*branch)(c.next.root)
+	c.path[c.depth].branch, c.path[c.depth].child = b, 0
+	c.next, c.depth = Tree{b.children[0], c.next.height - 1}, c.depth+1
+}
+
+// skip passes over the next subtree.
+func (c *cursor) skip() {
+	for height := c.next.height; c.depth > 0; height, c.depth = height+1, c.depth-1 {
+		above := &c.path[c.depth-1]
+		if above.child++; above.child < int(above.branch.bounds.count) {
+			c.next = Tree{above.branch.children[above.child], height}
+			return
+		}
 	}
+	c.next = Tree{}
 }
 
 // compare orders the next keys, with a cursor's end after any.

@@ -58,7 +58,7 @@ func (v *version) checkSince(t *testing.T, earlier *version) {
 }
 
 func (t Tree) leaves() (n int) {
-	for c := cursorAt(t); len(c.ahead) > 0; c.leaf = nil {
+	for c := (cursor{next: t}); !c.next.Empty(); c.leaf = nil {
 		if c.open(); c.leaf != nil {
 			n++
 		}
@@ -180,7 +180,7 @@ func TestSinceSkipsWhatIsShared(t *testing.T) {
 	earlier := treeOf(Next(), 20_000, 20)
 	now := earlier
 	now.Set(Next(), numbered(10_000), make([]byte, 500))
-	for c := cursorAt(earlier); len(c.ahead) > 0; c.leaf = nil {
+	for c := (cursor{next: earlier}); !c.next.Empty(); c.leaf = nil {
 		if c.open(); c.leaf != nil && (bytes.Compare(c.leaf.key(0), numbered(9_900)) < 0 || bytes.Compare(c.leaf.key(0), numbered(10_100)) > 0) {
 			c.leaf.size = 0
 		}
@@ -225,5 +225,19 @@ func TestPrefetchTakesTreesOfAnyHeight(t *testing.T) {
 	})
 	if next != len(probes) {
 		t.Errorf("%d of %d probes are answered", next, len(probes))
+	}
+}
+
+func TestSinceAllocatesNothing(t *testing.T) {
+	earlier := treeOf(Next(), 20_000, 20)
+	now, found := earlier, 0
+	now.Set(Next(), numbered(10_000), make([]byte, 30))
+	compare := func() {
+		for range now.Since(earlier) {
+			found++
+		}
+	}
+	if n := testing.AllocsPerRun(1, compare); n != 0 || found != 2 {
+		t.Errorf("two comparisons found %d differences, and each made %v allocations", found, n)
 	}
 }
