@@ -19,9 +19,9 @@ func (s *View) Moving(f *model.Floating) bool {
 func (s *View) Attached(target id.Host) policy.Attached {
 	attached := policy.Attached{}
 	if h := s.hosts.Get(target); h != nil {
-		for _, v := range s.VMsOn(h) {
-			if v.Floating != 0 {
-				attached[v.Floating] = s.FindFloating(v.Floating).Attached
+		for v, owner := range h.residents.All() {
+			if a := s.TenantOrNone(numberIn[id.Tenant](owner)).PackedVM(numberIn[id.VM](v)).Floating(); a != 0 {
+				attached[a] = s.FindFloating(a).Attached
 			}
 		}
 	}
