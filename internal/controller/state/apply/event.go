@@ -47,7 +47,7 @@ func (w *write) announceVMs() {
 	slices.SortFunc(w.toAnnounce, func(a, b ownedVM) int { return cmp.Or(cmp.Compare(a.tenant, b.tenant), cmp.Compare(a.vm, b.vm)) })
 	var r *model.Record
 	for _, o := range slices.Compact(w.toAnnounce) {
-		e, due := w.eventOf(w.TenantOrNone(o.tenant).VM(o.vm))
+		e, due := w.eventOf(w.TenantOrNone(o.tenant).ReadVM(o.vm, new(model.VM)))
 		if !due {
 			continue
 		}

@@ -14,7 +14,7 @@ import (
 // storeAsks follows the storing of a draft.
 func (w *write) storeAsks(d *change.Draft) {
 	for _, asked := range d.Asked {
-		if v := w.FindVM(asked); v != nil { // one that the same write deletes needs only that to be enforced
+		if v := w.TenantOrNone(w.OwnerOfVM(asked)).ReadVM(asked, new(model.VM)); v != nil { // one that the same write deletes needs only that to be enforced
 			a := model.Ask{Version: w.version, Off: v.Stopped}
 			if slices.Contains(d.Transfers, asked) {
 				a.Staged, a.Stay = cmp.Or(v.NextDisk, v.Disk), slices.Contains(d.Staying, asked)
@@ -64,8 +64,7 @@ func (w *write) abandon(v id.VM, why string) {
 
 // isOfPower picks the conditions on a VM that wait for no transfer.
 func (w *write) isOfPower(v id.VM) func(model.Ask) bool {
-	stored := w.FindVM(v)
-	return func(a model.Ask) bool { return !a.AwaitsTransfer(stored) }
+	return func(a model.Ask) bool { return a.Staged == 0 || !a.AwaitsTransfer(w.FindVM(v)) }
 }
 
 // failTransferAsks fails the conditions that want the VM's transfer to be finished.
@@ -115,7 +114,7 @@ func (w *write) review(target id.VM) {
 	if owed == nil {
 		return
 	}
-	v := w.TenantOrNone(owed.Tenant).VM(target)
+	v := w.TenantOrNone(owed.Tenant).ReadVM(target, new(model.VM))
 	var paid bool
 	nearlyPaid, awaits := true, owed.Deleted
 	if v == nil {

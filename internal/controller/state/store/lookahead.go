@@ -109,6 +109,9 @@ func (l *Lookahead) ReadVMs(s *View, wanted []Wanted, use func(*Wanted, model.Pa
 	}
 }
 
+// ReadVM is VM for a caller that has room for it, such as on its stack. It returns that room, or nil.
+func (t *TenantEntry) ReadVM(v id.VM, room *model.VM) *model.VM { return unpackVM(t.PackedVM(v), room) }
+
 // PrefetchVMs brings the VMs that some items name into the cache. The result means nothing, but the caller must use it.
 func PrefetchVMs[T any](s *View, items []T, vmOf func(*T) id.VM) int {
 	wanted := make([]Wanted, len(items))
