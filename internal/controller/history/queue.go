@@ -236,6 +236,9 @@ func (s *Store) write(records []*model.Record, through id.Version) error {
 		if s.open, err = openWriter(file, s.reached, s.log); err != nil {
 			return err
 		}
+		if n := len(s.sealed); n > 0 {
+			s.open.reserve(int(min(s.sealed[n-1].Postings, s.fullSegment()/8)))
+		}
 		if err := fsync.Dir(s.dir); err != nil {
 			return err
 		}

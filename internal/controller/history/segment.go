@@ -132,6 +132,12 @@ func (w *writer) index(r *model.Record, offset int64, frame []byte) {
 	w.Postings, w.Blocks = int64(len(w.postings)), int64(len(w.blocks))
 }
 
+// reserve makes room for a few more postings than another segment had. To grow to that many would take five times their bytes.
+func (w *writer) reserve(postings int) {
+	postings += postings / 8
+	w.postings, w.earlier = slices.Grow(w.postings, postings), slices.Grow(w.earlier, postings)
+}
+
 func (w *writer) post(k Key, offset int64) {
 	hash := k.hash(&w.scratch)
 	posting, last := uint64(hash)<<32|uint64(offset), w.newest[hash]
