@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -54,7 +55,9 @@ func (m Message) Snapshot() (Position, bool) {
 
 // Append appends the encoded message to b: the envelope in CBOR, then Raft's part in protobuf.
 func (m Message) Append(b []byte) []byte {
-	b = append(b, must(cbor.Marshal(m))...)
+	envelope := bytes.NewBuffer(b)
+	err := cbor.MarshalToBuffer(&m, envelope)
+	b = must(envelope.Bytes(), err)
 	return must(proto.MarshalOptions{}.MarshalAppend(b, m.Raft))
 }
 
