@@ -39,6 +39,13 @@ func (t *Table) Image() (image Image) {
 	b = le.AppendUint32(b, 0)
 	var others []Addr
 	var buf [packedGroups]id.Group
+	members := 0
+	for a, p := range t.vms.All() {
+		if p.alias(0) <= lastAlias {
+			members += len(t.unpack(a, p, &buf).Groups)
+		}
+	}
+	image.members = make([]uint64, 0, members)
 	for a, p := range t.vms.All() {
 		if p.alias(0) > lastAlias {
 			others = append(others, a)
