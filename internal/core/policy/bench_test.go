@@ -108,6 +108,15 @@ func BenchmarkLoad(b *testing.B) {
 	runtime.KeepAlive([]any{&set, s, whole})
 }
 
+// BenchmarkImage makes what hosts pull of a tenant of 10,000 VMs.
+func BenchmarkImage(b *testing.B) {
+	table, _ := LoadTable(newSample(10_000).snapshot(true, true), 0)
+	b.ReportAllocs()
+	for b.Loop() {
+		table.Image()
+	}
+}
+
 // BenchmarkColdUpdate applies updates to one host after another, so that each finds its tables out of the caches.
 // A host that is woken for a change gets it ahead of the floor. One that catches up later gets both together.
 func BenchmarkColdUpdate(b *testing.B) {
