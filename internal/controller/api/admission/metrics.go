@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
@@ -11,9 +13,8 @@ func (q *Queue) Describe(chan<- *prometheus.Desc) {}
 
 // Collect gives the scheduler's metrics.
 func (q *Queue) Collect(out chan<- prometheus.Metric) {
-	q.mu.Lock()
-	stats := q.scheduler.Stats()
-	q.mu.Unlock()
+	var stats scheduler.Stats
+	q.ask(func(time.Time) { stats = q.scheduler.Stats() })
 	give := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("palisade_"+name, help, nil, labels), kind, value)
 	}

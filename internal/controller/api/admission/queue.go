@@ -1,4 +1,4 @@
-// Package admission gives a controller's scheduler its clock and its lock, and has each write wait for that one's decision.
+// Package admission gives a controller's scheduler its clock and its events, and has each write wait for that one's decision.
 package admission
 
 import (
@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/slim"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Reasons why a request does not get its turn.
@@ -36,7 +35,8 @@ var reasons = map[scheduler.Outcome]error{scheduler.Overloaded: ErrOverloaded, s
 type Queue struct {
 	send func(scheduler.Envelope)
 
-	mu        sync.Mutex
+	inbox inbox
+	// These are for whoever attends to the inbox.
 	scheduler *scheduler.Scheduler
 	timer     *time.Timer
 	timerAt   time.Time // zero unless it runs
@@ -62,42 +62,19 @@ func New(outpaced func() bool, send func(scheduler.Envelope)) *Queue {
 
 func newQueue(cfg scheduler.Config, send func(scheduler.Envelope)) *Queue {
 	q := &Queue{scheduler: scheduler.New(cfg), send: send, heard: make(chan struct{}, 1), began: time.Now()}
-	q.timer = time.AfterFunc(math.MaxInt64, func() { q.do(func(time.Time) { q.timerAt = time.Time{} }) })
+	q.timer = time.AfterFunc(math.MaxInt64, func() { q.tell(func(time.Time) { q.timerAt = time.Time{} }) })
 	return q
 }
 
 // Alone returns a queue that knows of no other controller.
 func Alone() *Queue { return New(func() bool { return false }, func(scheduler.Envelope) {}) }
 
-// do tells the scheduler of an event, and carries out what follows.
-func (q *Queue) do(event func(now time.Time)) {
-	q.mu.Lock()
-	q.scheduler.Applied(q.takeApplied())
-	now := time.Now()
-	event(now)
-	out := q.scheduler.Step(now)
-	for _, t := range out.Decided {
-		close(t.Waiter.(chan struct{}))
-	}
-	if q.scheduler.Queueing() {
-		q.busyUntil.Store(int64(now.Sub(q.began) + timing.Turn))
-	}
-	if !out.Again.IsZero() && (q.timerAt.IsZero() || out.Again.Before(q.timerAt)) {
-		q.timerAt = out.Again
-		q.timer.Reset(out.Again.Sub(now))
-	}
-	q.mu.Unlock()
-	for _, e := range out.Send {
-		q.send(e)
-	}
-}
-
 // Enter waits for the request's turn. Unless it fails, the caller must Leave.
 func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Ticket, error) {
 	var t *scheduler.Ticket
 	var refusal error
 	decided := make(chan struct{})
-	q.do(func(now time.Time) {
+	q.tell(func(now time.Time) {
 		var outcome scheduler.Outcome
 		t, outcome = q.scheduler.Submit(now, r)
 		switch outcome {
@@ -108,18 +85,21 @@ func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Tick
 		default:
 			refusal = reasons[outcome]
 		}
+		if t == nil {
+			close(decided)
+		}
 	})
-	if t == nil {
-		return nil, refusal
-	}
 	select {
 	case <-decided:
 	case <-ctx.Done():
-		q.do(func(now time.Time) {
-			if t.Outcome == scheduler.Waiting {
+		q.ask(func(now time.Time) {
+			if t != nil && t.Outcome == scheduler.Waiting {
 				q.scheduler.Withdraw(now, t)
 			}
 		})
+	}
+	if t == nil {
+		return nil, refusal
 	}
 	if t.Outcome == scheduler.Withdrawn {
 		return nil, ctx.Err()
@@ -133,23 +113,23 @@ func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Tick
 // Leave reports that a request was applied at a version, or else timed out.
 func (q *Queue) Leave(t *scheduler.Ticket, applied bool, version id.Version) {
 	runQueue := q.RunQueue()
-	q.do(func(now time.Time) {
+	q.tell(func(now time.Time) {
 		q.scheduler.SetRunQueue(runQueue)
 		q.scheduler.Finish(now, t, applied, version)
 	})
 }
 
 // Shuts returns the error with which Enter would refuse any write of a token, or nil.
-func (q *Queue) Shuts(tenant id.Tenant, token uint64) error {
+func (q *Queue) Shuts(tenant id.Tenant, token uint64) (refusal error) {
 	if !q.Busy() {
 		return nil
 	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if hold, shut := q.scheduler.Shuts(time.Now(), tenant, token); shut {
-		return Held{hold}
-	}
-	return nil
+	q.ask(func(now time.Time) {
+		if hold, shut := q.scheduler.Shuts(now, tenant, token); shut {
+			refusal = Held{hold}
+		}
+	})
+	return refusal
 }
 
 // Applied notes a tenant's change that has just been applied.
@@ -188,12 +168,12 @@ func (q *Queue) Lag() time.Duration {
 
 // SetLeader says who leads, or that nobody does.
 func (q *Queue) SetLeader(leader scheduler.Peer) {
-	q.do(func(time.Time) { q.scheduler.SetLeader(leader) })
+	q.tell(func(time.Time) { q.scheduler.SetLeader(leader) })
 }
 
 // Receive takes a message from a controller's scheduler.
 func (q *Queue) Receive(from scheduler.Peer, payload []byte) {
-	q.do(func(now time.Time) { q.scheduler.Receive(now, from, payload) })
+	q.tell(func(now time.Time) { q.scheduler.Receive(now, from, payload) })
 }
 
 // Run passes reports on, and lets the scheduler notice when this process has stood still, until ctx ends.
@@ -203,9 +183,9 @@ func (q *Queue) Run(ctx context.Context) {
 	for {
 		select {
 		case <-q.heard:
-			q.do(func(now time.Time) { q.scheduler.Hear(now, q.backlog.Load()) })
+			q.tell(func(now time.Time) { q.scheduler.Hear(now, q.backlog.Load()) })
 		case <-ticker.C:
-			q.do(q.scheduler.Tick)
+			q.tell(q.scheduler.Tick)
 		case <-ctx.Done():
 			return
 		}
@@ -224,15 +204,13 @@ func (q *Queue) NoteRunQueue(waited time.Duration) {
 func (q *Queue) RunQueue() time.Duration { return time.Duration(q.runQueue.Load()) }
 
 // Backlog reports whether writes that an outage held back may still be coming.
-func (q *Queue) Backlog() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.scheduler.Backlog(time.Now())
+func (q *Queue) Backlog() (coming bool) {
+	q.ask(func(now time.Time) { coming = q.scheduler.Backlog(now) })
+	return coming
 }
 
 // Waiting returns the number of requests that wait for their turn.
-func (q *Queue) Waiting() int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.scheduler.Waiting()
+func (q *Queue) Waiting() (n int) {
+	q.ask(func(time.Time) { n = q.scheduler.Waiting() })
+	return n
 }

@@ -86,11 +86,11 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 		p := newPlant(t, logRate)
 		play(t, p)
 		time.Sleep(timing.Turn)
-		p.Queue.mu.Lock()
-		defer p.Queue.mu.Unlock()
-		if !p.scheduler.Idle() {
-			t.Errorf("an idle queue still holds something")
-		}
+		p.ask(func(time.Time) {
+			if !p.scheduler.Idle() {
+				t.Errorf("an idle queue still holds something")
+			}
+		})
 	})
 }
 
@@ -607,7 +607,7 @@ func TestAStallForWantOfACoreIsNoPause(t *testing.T) {
 	t.Parallel()
 	for _, starved := range []bool{false, true} {
 		simulate(t, 7*peak, func(t *testing.T, p *plant) {
-			p.do(func(time.Time) { p.scheduler.SetStarved(starved) })
+			p.ask(func(time.Time) { p.scheduler.SetStarved(starved) })
 			p.pause()
 			time.Sleep(300 * time.Millisecond)
 			p.run(t)

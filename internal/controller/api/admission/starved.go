@@ -41,7 +41,7 @@ func (q *Queue) Watch(ctx context.Context, grantDelay func() time.Duration) {
 		}
 		starved := now != threadTimes{} && last != threadTimes{} && now.starvedSince(last)
 		delay := grantDelay()
-		q.do(func(now time.Time) {
+		q.tell(func(now time.Time) {
 			q.scheduler.SetStarved(starved)
 			q.scheduler.SetGrantDelay(now, delay)
 		})
