@@ -63,6 +63,8 @@ Read these first. The rest of the design follows from them.
 - [A session holds no barrier before its first grant](decisions/first-grant.md)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [A slow change takes one request](decisions/following.md)
+- [Less garbage, and fewer pointers](decisions/garbage.md)
+- [A large tenant's VMs are gathered on its hosts](decisions/gathering.md)
 - [Real guests](decisions/guests.md)
 - [What a controller's stop or loss costs](decisions/handover.md)
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)
@@ -92,7 +94,6 @@ Read these first. The rest of the design follows from them.
 - [Applying tenants in parallel](decisions/parallel-apply.md)
 - [Patience only for hosts that show life](decisions/patience.md)
 - [Placement: zones, spread groups and a large fleet](decisions/placement.md)
-- [A large tenant's VMs are gathered on its hosts](decisions/gathering.md)
 - [Never cutting a guest's power unasked](decisions/power.md)
 - [Public addresses](decisions/public-addresses.md)
 - [One way to pull](decisions/pulls.md)

@@ -36,7 +36,22 @@ The models had missed it because their clocks are simulated, and a lock costs no
 That is `BenchmarkBacklog`, once, on a busy machine. It has no core, so it cannot show the first row's gain.
 A write's first look still comes after 100 ms, so a flood's refusals are no later. In a backlog of 20,000, one that must be refused after all can learn so up to a second later.
 
-RESULTS
+On one machine, with half a region, both changes took others' p99 during a zone's return from 3.3 s to between 0.7 and 1.0. **A whole region still did not drain its backlog,** in two runs on machines whose controllers lost up to 17% to neighbours.
+
+## The lock itself
+
+The second of those runs traced one second of each of three controllers, twice. In one trace, requests waited 1,338 s in all for the scheduler's lock, so about 1,300 stood in line for it throughout. Another had 58 s, and four had under 3.
+The scheduler's own work was under 3% of the profiles. But a Go mutex that anybody has waited 1 ms for is handed from waiter to waiter, and each must first get a processor. A write took it three times, the last while it still held its place in the window.
+
+| option | outcome |
+| --- | --- |
+| Skip the first look while the lock is busy | Not built. That look is what makes a flood's refusals cheap, and a flood is when the lock is busy. |
+| One goroutine owns the scheduler | Not built. Every write would pay for two wake-ups, even on an idle controller. |
+| **Events go to an inbox, and whoever finds it unattended delivers them all** | An idle controller's write does the work itself, as before. A write that has ended does not wait at all. |
+
+`BenchmarkCrowd` has 20,000 callers on four busy cores, whose other work allows 40,000 writes a second. In three runs in turn, the lock passed 18,600, 25,300 and 24,400, and the inbox 31,600, 30,900 and 30,700.
+
+**Wrong guess:** that this was the whole cause. In most slow seconds one of the three surviving appliers was idle for under a tenth of its time, though it started only 1,500 to 2,200 writes. With two of five voters gone, every result waits for the slowest of the rest.
 
 ## The dropped probes were a late return
 

@@ -6,9 +6,6 @@ None has passed the whole simulation on its last commit, but for the second on a
 | patch | base | what it does | what is left |
 | --- | --- | --- | --- |
 | fixes.patch | 39b0f2f4 | It closes three losses of the snapshots' schedules and recoveries, and two leaks of signing in. **Merge it first.** | Its last two commits were joined by hand, and not compiled since. Run the race detector and Terraform's tests, and remove its four rows from the known issues. Nobody can sign in for five minutes after a restore, and the console does not show a paused schedule. |
-| backlog.patch | 076b06d1 | A long backlog is [reviewed no more than a short one](../decisions/backlog.md). | Run the floods, and a whole region that loses a zone. Add its sentence to admission.md. |
-| gathering.patch | 076b06d1 | A large tenant's new VMs go to hosts that have it, so a job needs a fifth of the deliveries. | The job is still refused, now for the log's window. In one run p99 before the job was 1,424 ms against 555, and the old code dropped 4,567 allowed probes. Neither is traced. Flood a tenant that is placed so. |
-| garbage.patch | 076b06d1 | A tenth less garbage, and a tenth fewer pointers. | No time was measured. It adds `unsafe` code in `cow`. Delete and create tenants during pulls. |
 | floods.patch | 076b06d1 | A flood of reads no longer collapses the library's server, unless clients resend every lost read. | It is not ready. Refusals take 1.6 s, and its bound on reads may slow a steady region. The API's tests gave no verdict. It allows a test 2 s where that had 100 ms, which must be undone or replaced by a test as strict. |
 | ranges.patch | 076b06d1 | Tenants' own ranges, in every interface. One commit mends an older bug, and can go alone: a change of limits never reached a live move's target. | Two of 120 seeds had a VM probe its own address, and that probe is now skipped, which needs a second reader. Two mutants, the audit, the bridge, the race detector and the API's whole suite have not run. Nothing tests it with a restore, `service:api` or the shield. Terraform's search for leaks ignores ranges. Its first two commits do not build alone. |
 
