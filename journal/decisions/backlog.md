@@ -36,7 +36,7 @@ The models had missed it because their clocks are simulated, and a lock costs no
 That is `BenchmarkBacklog`, once, on a busy machine. It has no core, so it cannot show the first row's gain.
 A write's first look still comes after 100 ms, so a flood's refusals are no later. In a backlog of 20,000, one that must be refused after all can learn so up to a second later.
 
-On one machine, with half a region, both changes took others' p99 during a zone's return from 3.3 s to between 0.7 and 1.0. **A whole region still did not drain its backlog,** in two runs on machines whose controllers lost up to 17% to neighbours.
+On one machine, p99 during a zone's return fell from 3.3 s to between 0.7 and 1.0. **A whole region still did not drain its backlog,** in two runs on machines whose controllers lost up to 17% to neighbours.
 
 ## The lock itself
 
