@@ -190,3 +190,14 @@ func TestOnlyAnOperatorAddsASignInRuleAndItHasNoSecret(t *testing.T) {
 		t.Errorf("the rules are %+v", rules)
 	}
 }
+
+func TestARetryThatAddsASignInRuleGetsThatRule(t *testing.T) {
+	c, _, p, _ := withProvider(t)
+	spec := string(must(json.Marshal(client.TokenSpec{Name: "ops", Role: client.RoleOperator, SignIn: p.Rule("groups", "ops")})))
+	add := func() answer {
+		return send(t, c, c.Access.Token, "POST /v1/tokens", spec, "Idempotency-Key", "add-ops")
+	}
+	if first, again := add(), add(); first.status >= 300 || again.status != first.status || again.body != first.body {
+		t.Errorf("the answer is %d %s, and then %d %s", first.status, first.body, again.status, again.body)
+	}
+}

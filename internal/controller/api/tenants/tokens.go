@@ -117,7 +117,7 @@ func (s routes) createToken(ctx context.Context, in *struct {
 	}
 	var out *frame.Reply[client.Token]
 	s.Backend.Peek(func(st *store.View) {
-		if token := st.Token(result.Token); token != nil && token.Hash == create.Hash {
+		if token := st.Token(result.Token); token != nil && (token.Hash == create.Hash || token.SignIn != nil) { // A rule has no secret to lose.
 			out = &frame.Reply[client.Token]{Body: view.Token(st, token)}
 		}
 	})
