@@ -137,6 +137,7 @@ func TestALeadersWordThatItHasWatchedDoesNotLastThroughAnOutage(t *testing.T) {
 		equal(t, "the turns that are due", len(f.SchedulesToRun(f.now, 9)), 1)
 		f.must(apply.Command{RunSchedules: turn})
 		equal(t, "the host of a VM whose wait ended in an outage", f.vm("db").Host, f.hostIDs[0])
+		equal(t, "it says why", strings.Contains(f.schedule("db").Problem, "has yet to lead for 30 s"), true)
 	}
 	equal(t, "the wait under a leader that has watched since", f.recoversAfter(true), 0)
 }

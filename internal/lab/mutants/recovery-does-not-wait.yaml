@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/apply/recovery.go
     old: |
-      if from != nil && due <= w.at && watched {
+      case from == nil || due > w.at:
     new: |
-      if from != nil && watched {
+      case from == nil:

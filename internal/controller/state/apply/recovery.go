@@ -108,7 +108,11 @@ func (w *write) recoverOverdue(turns []*model.Schedule, watched bool) map[id.VM]
 		}
 		v := w.VM(s.Tenant, model.VMRef{ID: s.VM})
 		from, obstacle := w.AutomaticRecoveryOf(v)
-		if from != nil && due <= w.at && watched {
+		switch {
+		case from == nil || due > w.at:
+		case !watched:
+			obstacle = "the leading controller has yet to lead for 30 s with no pause, which gives hosts time to rejoin"
+		default:
 			placed := *v
 			placed.RecoverFrom(from)
 			if to := p.Choose(&placed, v.Host); to != 0 {
