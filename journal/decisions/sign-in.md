@@ -18,9 +18,11 @@ Callers name the rule. To try every rule of an issuer would leave open which of 
 
 ## Who trades the code
 
-The controller does, and not the command or the browser. So the console needs no CORS at the provider and keeps its content policy, a client's secret stays on the controllers, and a person's ID token never leaves them. The nonce is the hash of the new token's secret, so a code serves only the attempt that asked for it.
+The controller does, and not the command or the browser. So the console needs no CORS at the provider and keeps its content policy, a client's secret stays on the controllers, and a person's ID token never leaves them. The nonce is derived from the new token's secret, so a code serves only the attempt that asked for it. At first it was the secret's hash. But a retry finds its token by that hash alone, so whoever saw the nonce could read the token's name and dates. It is now the hash of that hash, which only the controller is sent.
 
 The price is that strangers make controllers call out. go-oidc fetches the keys again for every bad signature, so those reads are paced at one a second, for which good tokens do not wait. Trades of codes take turns by the caller's address. Left to itself, the oauth2 package sends a refused code a second time in another style, so the style is fixed.
+
+A provider's description and keys were fetched anew after five minutes, so one failed fetch refused every sign-in for 2 s. To keep the old ones until a fetch succeeds would let a withdrawn key work without bound. So the refresh now begins at half that time, and the old ones serve until their five minutes are over.
 
 The device flow is not built. To paste the browser's last address covers a login over SSH, with any provider.
 
@@ -28,7 +30,8 @@ The device flow is not built. To paste the browser's last address covers a login
 
 The log keeps a hash of each ID token that was traded, until it has expired. The first idea was to keep that in the token that it got, but a logout would then have freed it. A hash of the whole JWT fails too: the last character of a signature has bits that decoders ignore, so one token has several spellings, and a test tries one. So the hash is of the decoded claims.
 
-A restore loses the later hashes, so it refuses every ID token that was issued before it.
+A restore loses the later hashes, so it refuses every ID token that may have been issued before it. A provider's clock may lead by five minutes, so that includes those dated up to five minutes after it. At first it did not, and such a token could be traded twice.
+Nobody signs in for those minutes, but the restore has made an operator's token, and the rules await the review anyway. To refuse only tokens that are dated ahead on arrival would not do, since the thief can wait.
 
 ## Tasks
 

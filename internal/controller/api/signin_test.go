@@ -144,6 +144,19 @@ func TestAPersonsCodeServesOnlyTheAttemptThatAskedForIt(t *testing.T) {
 	must(alice.Status(ctx))
 }
 
+func TestWhoeverSeesASignInsNonceLearnsNothingOfItsToken(t *testing.T) {
+	c, _, p, _ := withProvider(t)
+	ctx := t.Context()
+	must(c.Operator.CreateToken(ctx, client.TokenSpec{Name: "ops", Role: client.RoleOperator, SignIn: p.Rule("groups", "ops")}))
+	login := must(c.Operator.WithToken("").BeginLogin(ctx, "ops", signintest.Callback))
+	token := must(login.Finish(ctx, p.Visit(login.URL, "alice").Query()))
+	nonce := must(url.Parse(login.URL)).Query().Get("nonce")
+	answer := fmt.Sprint(send(t, c, "", "POST /v1/login/ops", fmt.Sprintf(`{"secret_sha256": %q, "id_token": "none"}`, nonce)).body)
+	if strings.Contains(answer, string(token.ID)) || !strings.Contains(answer, "malformed") {
+		t.Errorf("the nonce has got the answer %s", answer)
+	}
+}
+
 func TestOnlyAnOperatorAddsASignInRuleAndItHasNoSecret(t *testing.T) {
 	c, acme, p, _ := withProvider(t)
 	ctx := t.Context()
@@ -175,5 +188,16 @@ func TestOnlyAnOperatorAddsASignInRuleAndItHasNoSecret(t *testing.T) {
 	refusal(t, errOf(c.Operator.Revoke(ctx, must(c.Operator.WhoAmI(ctx)).ID, client.RevokeOptions{KeepChildren: true})), client.CodeConflict, "last operator token")
 	if rules := must(client.All(c.Operator.SignInRules(ctx))); !slices.EqualFunc(rules, []string{"ci", "ops"}, func(r client.Token, name string) bool { return r.Name == name }) {
 		t.Errorf("the rules are %+v", rules)
+	}
+}
+
+func TestARetryThatAddsASignInRuleGetsThatRule(t *testing.T) {
+	c, _, p, _ := withProvider(t)
+	spec := string(must(json.Marshal(client.TokenSpec{Name: "ops", Role: client.RoleOperator, SignIn: p.Rule("groups", "ops")})))
+	add := func() answer {
+		return send(t, c, c.Access.Token, "POST /v1/tokens", spec, "Idempotency-Key", "add-ops")
+	}
+	if first, again := add(), add(); first.status >= 300 || again.status != first.status || again.body != first.body {
+		t.Errorf("the answer is %d %s, and then %d %s", first.status, first.body, again.status, again.body)
 	}
 }
