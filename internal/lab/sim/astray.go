@@ -10,7 +10,7 @@ import (
 // Halted is taken when a controller finds that its results are not the cluster's.
 const Halted Path = "a controller halted"
 
-// astray is a controller whose memory fails at one command, which it then refuses. A restart mends that.
+// astray is a controller whose memory fails at one command, which it then refuses. A restart or a snapshot mends that.
 type astray struct {
 	*controller
 	misreads func(*apply.Command) bool
@@ -44,7 +44,7 @@ func (c *controller) asRead(commands [][]byte) [][]byte {
 	return commands
 }
 
-// mend follows the end of the controller's process.
+// mend follows the end of the controller's process, or another's snapshot taking the place of its state.
 func (c *controller) mend() {
 	if a := c.w.astray; a != nil && a.controller == c {
 		c.w.astray = nil

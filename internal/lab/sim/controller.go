@@ -303,5 +303,8 @@ func (c *controller) Restore(from io.Reader) error {
 		return altered
 	}
 	c.checkShown()
+	if a := c.w.astray; err == nil && a != nil && a.end != nil {
+		c.mend()
+	}
 	return err
 }
