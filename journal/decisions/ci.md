@@ -62,3 +62,23 @@ The test of the large command runs on a virtual clock, and still fails with its 
 Under the race detector the kernel filter's tests take 1,940 s of CPU, `cmd/palisade` 830, the API 680, and no other package over 360. So the first have eight cores, and the longest start first.
 We did not run the mutants beside the clusters, which would save about five minutes. They write gigabytes, and a dependable verdict is worth more.
 The mutants' and Terraform's clusters keep the disk too. The bench gives no verdict in memory, and there a create was once done before its answer, so a test that fails its wait had no wait to fail. That test now always gets one.
+
+## A search on slower cores
+
+We ran the tests that keep real time under the race detector, with several packages on four cores at once. Then the API, the console, the replica, the controller, consensus, the history, the repository, the CLI and the small packages each ran on one core. None failed.
+The guests' tests, Terraform's, the ledgers, the rolling upgrade and the upgrades from 0.4.0 and 0.5.0 each ran once, on four crowded cores. Single runs find only what fails often.
+
+| suspect | what we found |
+| --- | --- |
+| `TestAGuestThatIsTooBusyToMoveRunsOn` | [Its guest was only twice as fast as the link](../bugs/guests/busy-guest-moved-in-test.md). That is fixed. |
+| `TestARunawayTokenShutsNoOtherOut`, once seen to fail 2 of 12 runs | Its clock is virtual, so only the order of goroutines varies. It passed 236 runs, 80 of them with random yields. The slowest request that we timed took 150 of its 250 ms. With a8486877 undone it failed 16 of 24, so we infer that the report predates that fix. |
+| `starved-controllers` must show its bug | Each recorded figure of its refusals is 35% or more, and one refusal is enough. On four crowded cores it showed after 76 of its 420 s. |
+| `TestKnown…` tests whose bug may not show | Those that race already use `known.Race`. The rest have a virtual clock or none, but for three in the kernel filter, which we did not repeat. |
+| Recorded folders that age | The tests of `home`, and of each release's folder and backup, pass with `time.Now` patched in their programs to be 50 hours later. |
+| The bench's tests | On two cores of a busy machine, `TestPartsStartedApart` and `TestARegionOnStubsLosesAZone` got no verdict in five runs, which would fail CI. It gives each run four cores of an idle one. |
+
+Two tests of guests failed because a script of ours had left `/dev/null` writable only by root. QEMU probes for its locks there, and says so in its log if it cannot.
+The store then saw no lock on a running guest's disk. So it could be unsealed, and an agent whose store was hidden ended that guest.
+
+CI was not made shorter. Over half of the 320 mutants compile everything from their own package up to a simulation, since Go keys its cache on a dependency's whole object file.
+A cache keyed on export data would spare most of that, but it would stand between each mutant and its verdict. It was not built.
