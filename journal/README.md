@@ -61,6 +61,7 @@ Read these first. The rest of the design follows from them.
 - [Fewer trips for a change](decisions/fewer-trips.md)
 - [A host asks its peers for the controllers](decisions/finding-controllers.md)
 - [A session holds no barrier before its first grant](decisions/first-grant.md)
+- [Leaving a flood of reads in its connections](decisions/floods.md)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [A slow change takes one request](decisions/following.md)
 - [Less garbage, and fewer pointers](decisions/garbage.md)

@@ -65,7 +65,7 @@ Each figure is one run on 32 cores. 0.5.0 ran with the same bench. No run kept t
 
 ## Floods of reads
 
-This supersedes what the results above say of reads.
+This supersedes what the results above say of reads. [Two later designs](floods.md) end the collapse.
 
 **Turns are now one queue, served in rounds** by tenant and by token. They were three channels, so a turn took up to three wake-ups to hand over.
 The half shares are gone. One rule is left, that the last free turn is for a tenant that has none, since no budget can interrupt a second's work on a policy file.

@@ -5,5 +5,4 @@ None has passed the whole simulation on its last commit, but for the second on a
 
 | patch | base | what it does | what is left |
 | --- | --- | --- | --- |
-| floods.patch | 076b06d1 | A flood of reads no longer collapses the library's server, unless clients resend every lost read. | It is not ready. Refusals take 1.6 s, and its bound on reads may slow a steady region. The API's tests gave no verdict. It allows a test 2 s where that had 100 ms, which must be undone or replaced by a test as strict. |
 | ranges.patch | 076b06d1 | Tenants' own ranges, in every interface. One commit mends an older bug, and can go alone: a change of limits never reached a live move's target. | Two of 120 seeds had a VM probe its own address, and that probe is now skipped, which needs a second reader. Two mutants, the audit, the bridge, the race detector and the API's whole suite have not run. Nothing tests it with a restore, `service:api` or the shield. Terraform's search for leaks ignores ranges. Its first two commits do not build alone. |
