@@ -72,7 +72,7 @@ The guests' tests, Terraform's, the ledgers, the rolling upgrade and the upgrade
 | --- | --- |
 | `TestAGuestThatIsTooBusyToMoveRunsOn` | [Its guest was only twice as fast as the link](../bugs/guests/busy-guest-moved-in-test.md). That is fixed. |
 | `TestARunawayTokenShutsNoOtherOut`, once seen to fail 2 of 12 runs | Its clock is virtual, so only the order of goroutines varies. It passed 236 runs, 80 of them with random yields. The slowest request that we timed took 150 of its 250 ms. With a8486877 undone it failed 16 of 24, so we infer that the report predates that fix. |
-| `starved-controllers` must show its bug | Each recorded figure of its refusals is 35% or more, and one refusal is enough. On four crowded cores it showed after 76 of its 420 s. |
+| `starved-controllers` must show its bug | Five recorded runs refused 35 to 51% of their changes, and one refusal is enough. On four crowded cores it showed after 76 of its 420 s. |
 | `TestKnown…` tests whose bug may not show | Those that race already use `known.Race`. The rest have a virtual clock or none, but for three in the kernel filter, which we did not repeat. |
 | Recorded folders that age | The tests of `home`, and of each release's folder and backup, pass with `time.Now` patched in their programs to be 50 hours later. |
 | The bench's tests | On two cores of a busy machine, `TestPartsStartedApart` and `TestARegionOnStubsLosesAZone` got no verdict in five runs, which would fail CI. It gives each run four cores of an idle one. |
