@@ -75,7 +75,7 @@ The guests' tests, Terraform's, the ledgers, the rolling upgrade and the upgrade
 | `starved-controllers` must show its bug | Five recorded runs refused 35 to 51% of their changes, and one refusal is enough. On four crowded cores it showed after 76 of its 420 s. |
 | `TestKnown…` tests whose bug may not show | Those that race already use `known.Race`. The rest have a virtual clock or none, but for three in the kernel filter, which we did not repeat. |
 | Recorded folders that age | The tests of `home`, and of each release's folder and backup, pass with `time.Now` patched in their programs to be 50 hours later. |
-| The bench's tests | On two cores of a busy machine, `TestPartsStartedApart` and `TestARegionOnStubsLosesAZone` got no verdict in five runs, which would fail CI. It gives each run four cores of an idle one. |
+| The bench's tests | On two cores of a busy machine, `TestPartsStartedApart` and `TestARegionOnStubsLosesAZone` got no verdict in five runs, which would fail CI. On four cores each passed its first run, and CI has four for each. |
 
 Two tests of guests failed because a script of ours had left `/dev/null` writable only by root. QEMU probes for its locks there, and says so in its log if it cannot.
 The store then saw no lock on a running guest's disk. So it could be unsealed, and an agent whose store was hidden ended that guest.
