@@ -61,6 +61,7 @@ Read these first. The rest of the design follows from them.
 - [Fewer trips for a change](decisions/fewer-trips.md)
 - [A host asks its peers for the controllers](decisions/finding-controllers.md)
 - [A session holds no barrier before its first grant](decisions/first-grant.md)
+- [Leaving a flood of reads in its connections](decisions/floods.md)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [A slow change takes one request](decisions/following.md)
 - [Less garbage, and fewer pointers](decisions/garbage.md)
@@ -247,7 +248,5 @@ These hold corner cases and mechanisms that are too fine for the manual.
 
 [The index of bugs](bugs/README.md) lists them by area. Where a page names a bug by a number, [this table](bug-numbers.md) says which it is.
 The testers, reviewers and auditors that the journal mentions were language models.
-
-[Six patches](unfinished/README.md) are built and not yet merged.
 
 After adding a page, run `journal/index.sh` to update both indexes.
