@@ -63,6 +63,8 @@ Read these first. The rest of the design follows from them.
 - [A session holds no barrier before its first grant](decisions/first-grant.md)
 - [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [A slow change takes one request](decisions/following.md)
+- [Less garbage, and fewer pointers](decisions/garbage.md)
+- [A large tenant's VMs are gathered on its hosts](decisions/gathering.md)
 - [Real guests](decisions/guests.md)
 - [What a controller's stop or loss costs](decisions/handover.md)
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)
@@ -213,6 +215,7 @@ These hold corner cases and mechanisms that are too fine for the manual.
 - [The audit of release 0.5](measurements/audit-0.5.md)
 - [An audit from the outside](measurements/audit.md) (partly superseded)
 - [The baseline](measurements/baseline.md)
+- [The cases of earlier bugs, on 0.6](measurements/cases-0.6.md)
 - [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
 - [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
 - [What the fixes of root causes cost at the peak](measurements/cost-of-root-fixes.md)
