@@ -232,7 +232,7 @@ These hold corner cases and mechanisms that are too fine for the manual.
 - [The backlog after an outage](measurements/outage-backlog.md)
 - [The manual on a real system](measurements/real-systems.md)
 - [The last record of release 0.5.0](measurements/record-0.5.md)
-- [The record's unexplained complaints](measurements/record-0.6.md)
+- [The record of release 0.6.0](measurements/record-0.6.md)
 - [The runs behind the figures of 0.4.0](measurements/release-0.4.0.md)
 - [The runs behind the figures of 0.5.0](measurements/release-0.5.0.md)
 - [What a request costs](measurements/request-cost.md)
