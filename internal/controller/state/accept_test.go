@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -95,4 +96,16 @@ func TestARestoreFromBeforeAnAcceptanceBootsTheAcceptedDisk(t *testing.T) {
 		}
 	}
 	equal(t, "it boots", f.survey(d.Host, raised), true)
+}
+
+func TestAReportFromBeforeAnAcceptanceDoesNotUseItUp(t *testing.T) {
+	f := snapshotFixture(t)
+	h := f.disk("db").Host
+	for _, mounted := range []id.Store{98, 99} {
+		former := f.HostEntry(h).Store
+		accepted := f.must(apply.Command{UpdateHost: &apply.UpdateHost{Host: h, AcceptStore: true}}).Version
+		f.noteStore(h, vm.StoreStatus{ID: former.ID, Generation: former.Generation, Accepted: former.Accepted})
+		f.noteStore(h, vm.StoreStatus{ID: mounted, Generation: 1, Accepted: accepted})
+		equal(t, "its store", f.HostEntry(h).Store.ID, mounted)
+	}
 }

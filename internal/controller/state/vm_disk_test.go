@@ -344,8 +344,8 @@ func TestOnlyTheOperatorGivesAHostAnotherStore(t *testing.T) {
 	equal(t, "the store", f.Assignment(d.Host).Store, own)
 	f.refused(apply.Command{EnrolHost: &apply.EnrolHost{Name: "twin", Capacity: model.Size{CPUs: 1, MemoryMiB: 1}, Store: own.ID}}, model.CodeConflict, "host-0")
 	f.must(apply.Command{UpdateHost: &apply.UpdateHost{Host: d.Host, AcceptStore: true}})
-	f.noteStore(d.Host, vm.StoreStatus{ID: 99, Generation: 1})
-	equal(t, "the accepted store", f.Assignment(d.Host).Store, vm.StoreSpec{ID: 99, Generation: 1})
+	f.noteStore(d.Host, vm.StoreStatus{ID: 99, Generation: 1, Accepted: f.HostEntry(d.Host).Store.Accepted})
+	equal(t, "the accepted store", f.Assignment(d.Host).Store, vm.StoreSpec{ID: 99, Generation: 1, Accepted: f.HostEntry(d.Host).Store.Accepted})
 	equal(t, "the generation of its disk", f.disk("db").Generation, d.Generation)
 }
 

@@ -45,7 +45,7 @@ func (d *decision) decideStore(unadoptable string) {
 		return
 	}
 	d.trusted = true
-	d.Store = vm.StoreStatus{ID: found.ID, Generation: found.Generation, HoldsMiB: found.HoldsMiB, Problem: found.Problem, Repository: found.Repository, Renewal: found.Renewal}
+	d.Store = vm.StoreStatus{ID: found.ID, Generation: found.Generation, HoldsMiB: found.HoldsMiB, Problem: found.Problem, Repository: found.Repository, Renewal: found.Renewal, Accepted: want.Accepted}
 	if found.Fresh {
 		d.do(Action{Task: Raise})
 	}

@@ -45,6 +45,8 @@ type StoreSpec struct {
 	Census id.Version `cbor:"5,keyasint,omitempty"`
 	// CensusAfter is the version of the backup. The host reports its notes since then.
 	CensusAfter id.Version `cbor:"1060,keyasint,omitempty"`
+	// Accepted is the version at which an operator last accepted a store.
+	Accepted id.Version `cbor:"1020,keyasint,omitempty"`
 }
 
 // Admits reports whether what a host finds is its store. Any other may be a bare mount point, or an old copy beneath one.
@@ -68,6 +70,8 @@ type StoreStatus struct {
 	Census id.Version `cbor:"6,keyasint,omitempty"`
 	// Renewal is empty unless a guest still runs in a QEMU that an earlier release started. It is Renewing, or says what has failed.
 	Renewal string `cbor:"1040,keyasint,omitempty"`
+	// Accepted repeats the StoreSpec's. A report from before the host heard of an acceptance may be of the store that is to be replaced.
+	Accepted id.Version `cbor:"1020,keyasint,omitempty"`
 }
 
 // Renewing is the Renewal of a host on which none has failed.

@@ -1497,7 +1497,7 @@ func appendPackedModelHostNote(b []byte, x *model.HostNote) []byte {
 	has1 |= pack.Bit(bool(x.CutOff), 2)
 	has1 |= pack.Bit(x.Sent.Session != 0 || x.Sent.At != 0, 3)
 	has1 |= pack.Bit(x.Kind != 0, 4)
-	has1 |= pack.Bit(x.Store.ID != 0 || x.Store.Generation != 0 || x.Store.HoldsMiB != 0 || x.Store.Problem != "" || x.Store.Repository.Version != 0 || x.Store.Repository.Problem != "" || bool(x.Store.Repository.ReadOnly) || x.Store.Census != 0 || x.Store.Renewal != "", 5)
+	has1 |= pack.Bit(x.Store.ID != 0 || x.Store.Generation != 0 || x.Store.HoldsMiB != 0 || x.Store.Problem != "" || x.Store.Repository.Version != 0 || x.Store.Repository.Problem != "" || bool(x.Store.Repository.ReadOnly) || x.Store.Census != 0 || x.Store.Accepted != 0 || x.Store.Renewal != "", 5)
 	has1 |= pack.Bit(x.Exposed != nil, 6)
 	has1 |= pack.Bit(len(x.Resolvers) > 0, 7)
 	has1 |= pack.Bit(len(x.Faults) > 0, 8)
@@ -3592,7 +3592,8 @@ func appendPackedVmStoreStatus(b []byte, x *vm.StoreStatus) []byte {
 	has1 |= pack.Bit(x.Problem != "", 3)
 	has1 |= pack.Bit(x.Repository.Version != 0 || x.Repository.Problem != "" || bool(x.Repository.ReadOnly), 4)
 	has1 |= pack.Bit(x.Census != 0, 5)
-	has1 |= pack.Bit(x.Renewal != "", 6)
+	has1 |= pack.Bit(x.Accepted != 0, 6)
+	has1 |= pack.Bit(x.Renewal != "", 7)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -3613,13 +3614,16 @@ func appendPackedVmStoreStatus(b []byte, x *vm.StoreStatus) []byte {
 		b = pack.AppendNumber(b, uint64(x.Census))
 	}
 	if has1&(1<<6) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Accepted))
+	}
+	if has1&(1<<7) != 0 {
 		b = pack.AppendText(b, x.Renewal)
 	}
 	return b
 }
 
 func readPackedVmStoreStatus(r *pack.Reader, x *vm.StoreStatus) {
-	has1 := r.Mask(7)
+	has1 := r.Mask(8)
 	if has1&(1<<0) != 0 {
 		x.ID = id.Store(r.Number())
 	}
@@ -3639,6 +3643,9 @@ func readPackedVmStoreStatus(r *pack.Reader, x *vm.StoreStatus) {
 		x.Census = id.Version(r.Number())
 	}
 	if has1&(1<<6) != 0 {
+		x.Accepted = id.Version(r.Number())
+	}
+	if has1&(1<<7) != 0 {
 		x.Renewal = string(r.Text())
 	}
 }
@@ -5918,6 +5925,7 @@ var (
 		Repository vm.RepositoryStatus
 		Census     id.Version
 		Renewal    string
+		Accepted   id.Version
 	}(vm.StoreStatus{})
 	_ = struct {
 		Version  id.Version
@@ -6377,4 +6385,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x351a206c
+const PackedLayout = 0x338f991b

@@ -68,6 +68,8 @@ func (s Store) Heard(status vm.StoreStatus) Store {
 		return s
 	case status.ID == 0:
 		s.Lost = true
+	case s.Adopt == vm.AdoptAnything && status.Accepted != s.Accepted:
+		return s
 	case s.Adopt != 0:
 		s.ID, s.Generation, s.Adopt = status.ID, status.Generation, 0
 		fallthrough
