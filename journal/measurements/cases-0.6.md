@@ -7,8 +7,11 @@ They ran eight at a time on 4 cores, of a machine whose 32 had a load of 50 to 1
 | commit | the cases | passed | said that their bug shows | could not run |
 | --- | --- | --- | --- | --- |
 | d2f2b79b | unchanged | 243 | 3 | 15 |
+| e534515c | with the patch, nine at a time, at a load of up to 213; `userspace-verdict-stalls-host`, `neighbour-delays-revocation` and `fast-link-stays-slow` were left out | 256 | 1 | 1 |
 
-None of those 18 shows its bug. Fifteen met a planned change that has its step in the changelog, and pass with [this patch](cases-0.6.patch). The other three pass unchanged.
+For part of both runs `/dev/null` was writable only by root, so guests held no locks on their images.
+
+None of the first run's 18 shows its bug. Fifteen met a planned change that has its step in the changelog, and pass with [this patch](cases-0.6.patch). The other three pass unchanged.
 
 ## What did not pass unchanged
 
@@ -16,7 +19,7 @@ None of those 18 shows its bug. Fifteen met a planned change that has its step i
 | --- | --- | --- | --- |
 | `private-name-sent-upstream`, `lost-query-demotes-resolver`, `outage-stalls-operators-names`, `refused-name-said-not-to-exist` | not run | Hosts forward a name under `.internal` only if its zone is delegated. | It runs `network set --dns-zones corp.internal`. |
 | `full-store-in-move-corrupts-guest`, `paused-guest-pins-scratch` | not run | The seal kept the script from filling the store. | It lifts the seal in a private mount namespace, as the manual says. |
-| `read-only-store-traps-vm` | not run | A read-only mount over a store no longer reaches the agent. | An error makes a real ext4 read-only, which also pauses the guest. With `--inodes`, where the guest runs on, it passes too. |
+| `read-only-store-traps-vm` | not run | A read-only mount over a store no longer reaches the agent. | An error makes a real ext4 read-only, which may also pause the guest. With `--inodes`, where the guest runs on, it passes too. |
 | `restore-then-start-deletes-disk`, `audit-hides-erased-disk` | not run | A VM whose disk is discarded stays off. | It resets the disk before the start. The second reads the trail before that reset. |
 | `discard-keeps-old-disk` | not run | The same | It puts `reset_disk` and `start_vm` after `move_vm` in one change, as the changelog advises. |
 | `image-url-cannot-be-mended`, `kept-guest-blocks-its-vm` | bug | The same: each took a VM that is off for its bug. | It resets the disk, and starts the VM. Without that, the second's move ends once the old guest has had its minute to obey, and names that guest. |
@@ -42,6 +45,11 @@ We read the ends of the passing cases' logs, and ran these again. All passed.
 
 The adapted `full-store-in-move-corrupts-guest` passed, but its log showed [a wrong answer](../bugs/guests/full-store-in-move-corrupted-guest.md): each of five moves that succeeded was said to have failed. With the fix, none of four was.
 A move off a store with no free inode blamed a shutdown or the network. Its message now names the store too.
+
+In the second run, `read-only-store-traps-vm` stopped in its set-up: `--accept-store` was confirmed, and the host then refused its new store. The log took any report of a store for the answer to an acceptance, even one that the host had made before it heard of that, about the store that was to be replaced.
+That cause comes from reading, and `TestAReportFromBeforeAnAcceptanceDoesNotUseItUp` shows it. A report now repeats the acceptance's version. The case then passed.
+
+In that run `block-list-stalls-controllers` had a revocation of 510 ms, and allows 500. Its lists took 0.5 to 0.8 s each and did not get slower, as they would with its bug. The slowest revocation took 220 ms in the first run, and 10 ms alone.
 
 ## The bugs of 0.5.0 that its known issues lacked
 
