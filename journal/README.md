@@ -235,6 +235,7 @@ These hold corner cases and mechanisms that are too fine for the manual.
 - [The record of release 0.6.0](measurements/record-0.6.md)
 - [The runs behind the figures of 0.4.0](measurements/release-0.4.0.md)
 - [The runs behind the figures of 0.5.0](measurements/release-0.5.0.md)
+- [The runs behind the figures of 0.6.0](measurements/release-0.6.0.md)
 - [What a request costs](measurements/request-cost.md)
 - [Reviews of changed tests](measurements/reviews.md)
 - [Five times Kestrel, and faults on real machines](measurements/scale.md)
