@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 )
 
 // eventsUntil follows acme's events, and leaves the bookmarks out.
@@ -90,6 +91,7 @@ func TestEventsGoOnFromBeforeABackupAndNotFromAfterIt(t *testing.T) {
 }
 
 func TestTheManualsPythonRunsAndItsVMEndsAcrossAFailover(t *testing.T) {
+	namespacetest.Needs(t, "python3")
 	r := newRig(t, 3, 2)
 	page, err := os.ReadFile("../../docs/tenants/events.md")
 	r.ok(err)

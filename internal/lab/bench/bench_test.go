@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/lab/bench"
 	"github.com/palisade-cloud/palisade/internal/lab/conclusive"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
@@ -33,6 +34,11 @@ const workloads = "../../../workloads/"
 var bin string
 
 func TestMain(m *testing.M) {
+	if fleet.InMemory(os.TempDir()) { // Many systems keep /tmp there, and the bench passes no run whose syncs cost nothing.
+		if err := os.Setenv("TMPDIR", "/var/tmp"); err != nil {
+			log.Fatal(err)
+		}
+	}
 	var err error
 	if bin, err = os.MkdirTemp("", "palisade-bin-"); err != nil {
 		log.Fatal(err)

@@ -52,7 +52,7 @@ func NewKeeper(binary, dir, address string) (*Keeper, error) {
 		return nil, fmt.Errorf("%q is not an IP address, with or without a port", address)
 	}
 	k := &Keeper{board: fault.NewBoard(), process: local.NewController(binary, dir), condition: fault.Condition{Down: true}}
-	k.description.Controller, k.description.Dir, k.description.InMemory = addrs.API, dir, inMemory(dir)
+	k.description.Controller, k.description.Dir, k.description.InMemory = addrs.API, dir, InMemory(dir)
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.watch = WatchStalls(k.ctx)
 	go k.watch.watchDisk(k.ctx, dir)

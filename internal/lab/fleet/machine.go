@@ -19,8 +19,8 @@ func overflows(conn *net.UDPConn) int {
 	return int(info[unix.SK_MEMINFO_DROPS])
 }
 
-// inMemory reports whether a folder is on a file system that has no disk.
-func inMemory(dir string) bool {
+// InMemory reports whether a folder is on a file system that has no disk.
+func InMemory(dir string) bool {
 	var fs unix.Statfs_t
 	return unix.Statfs(dir, &fs) == nil && (fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC)
 }
