@@ -1,8 +1,11 @@
 package api_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func TestAControllerStaysUntilItsHistoryIsCopied(t *testing.T) {
@@ -80,6 +84,91 @@ func TestAControllerThatRunsStaysUntilItHasSaidWhatHistoryItHas(t *testing.T) {
 	if got := serveAsOperator(t, c, server, http.MethodDelete, "/v1/controllers/dead"); got.Code != http.StatusNoContent {
 		t.Errorf("the dead one: %d %s", got.Code, got.Body)
 	}
+}
+
+// askOthers makes one round of the repair, which a controller makes as soon as it has a gap.
+func askOthers(t *testing.T, h *history.Store, others ...history.Fetch) {
+	h.Flush()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	h.Repair(ctx, func() ([]history.Fetch, bool) { cancel(); return others, true }, time.Now)
+}
+
+func TestAControllerThatHasYetToCopyItsHistorySendsReadersToAnother(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme, gone := c.NewTenant("acme"), c.NewTenant("gone")
+	made := must(acme.CreateVM(ctx, client.VMSpec{Name: "old"}))
+	at, address := string(client.AtTime(tick())), made.Results[0].Address
+	must(acme.DeleteVM(ctx, "old"))
+	must(c.Operator.Tenant(gone.ID).Delete(ctx))
+
+	const elsewhere = http.StatusServiceUnavailable
+	reads := []struct {
+		path string
+		// unheard is its status while another controller is silent, and lost that once none is found to have the history.
+		unheard, lost int
+	}{
+		{fmt.Sprint("/v1/tenants/acme/events?after=", made.Version-1), elsewhere, http.StatusGone},
+		{fmt.Sprint("/v1/tenants/acme/events?vm=old&after=", made.Version-1), http.StatusNotFound, http.StatusNotFound},
+		{fmt.Sprint("/v1/tenants/", gone.ID, "/events?after=", made.Version), http.StatusNotFound, http.StatusNotFound},
+		{"/v1/tenants/acme/audit", http.StatusOK, http.StatusOK},
+		{"/v1/tenants/acme/audit?vm=old", http.StatusNotFound, http.StatusNotFound},
+		{fmt.Sprint("/v1/tenants/acme/explain?from=old&to=192.0.2.1&traffic=tcp/1&at=", made.Version), elsewhere, http.StatusGone},
+		{"/v1/addresses/" + address + "?at=" + at, elsewhere, http.StatusGone},
+		{"/v1/addresses/" + address + "/ports/80?at=" + at, elsewhere, http.StatusGone},
+	}
+	wiped := func() (*history.Store, func(path string, want int)) {
+		h := must(history.Open(t.TempDir(), history.Retention{}, nil))
+		t.Cleanup(func() { _ = h.Close() })
+		c.Peek(func(st *store.View) { h.Loaded(st.Ledger().Version()) })
+		h.Flush()
+		server := api.New(c.Backend, api.Options{History: h})
+		return h, func(path string, want int) {
+			t.Helper()
+			got := firstAnswer(t, c, server, path)
+			for giveUp := time.Now().Add(time.Minute); strings.Contains(got.Body.String(), "could not read its history in time") && time.Now().Before(giveUp); { // as a client does
+				got = firstAnswer(t, c, server, path)
+			}
+			if got.Code != want || want == elsewhere && !strings.Contains(got.Body.String(), "may yet copy it") {
+				t.Errorf("%s gives %d %s, and not %d", path, got.Code, got.Body, want)
+			}
+		}
+	}
+	h, expect := wiped()
+	for _, read := range reads {
+		expect(read.path, elsewhere)
+	}
+	askOthers(t, h, func(context.Context, id.Version, id.Version, model.Time) (io.ReadCloser, error) {
+		return nil, net.ErrClosed
+	})
+	for _, read := range reads {
+		expect(read.path, read.unheard)
+	}
+	askOthers(t, h)
+	for _, read := range reads {
+		expect(read.path, read.lost)
+	}
+
+	h, expect = wiped()
+	c.History.Flush()
+	askOthers(t, h, func(_ context.Context, after, through id.Version, since model.Time) (io.ReadCloser, error) {
+		var segment bytes.Buffer
+		return io.NopCloser(&segment), c.History.Export(ctx, &segment, after, through, since, 1)
+	})
+	for _, read := range reads {
+		expect(read.path, http.StatusOK)
+	}
+}
+
+// firstAnswer ends a stream at its first line.
+func firstAnswer(t *testing.T, c *apitest.Cluster, server http.Handler, path string) *httptest.ResponseRecorder {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	r, w := httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil), httptest.NewRecorder()
+	r.Header.Set("Authorization", "Bearer "+c.Access.Token)
+	server.ServeHTTP(&stalledWriter{ResponseRecorder: w, wrote: func([]byte) { cancel() }}, r)
+	return w
 }
 
 func serveAsOperator(t *testing.T, c *apitest.Cluster, server http.Handler, method, path string) *httptest.ResponseRecorder {

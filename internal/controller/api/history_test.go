@@ -432,6 +432,7 @@ func TestAnswersCrossARestoreOnlyUpToItsBackup(t *testing.T) {
 			c.RestoreAt(backup)
 			c.Resume()
 			must(acme.Change(t.Context(), []client.Edit{{DeleteVM: "a"}}))
+			askOthers(t, c.History)
 			for moment, answers := range map[client.Moment]bool{
 				client.AtVersion(last): lacks == 0, client.AtTime((backup.Taken - 1).Reading()): lacks == 0,
 				client.AtVersion(last + 1): false, client.AtTime(backup.Taken.Reading()): false,
@@ -456,6 +457,7 @@ func TestARestoreThatDoesNotSayWhereItsBackupStandsEndsAnswersAboutEarlierMoment
 	c.History.Loaded(id.Version(before) + 500) // a restored history ends at the backup, and begins again at a far later version
 	c.Restore()
 	c.Resume()
+	askOthers(t, c.History)
 	refusal(t, explain(), client.CodeNoHistory)
 }
 
@@ -476,6 +478,7 @@ func TestWhatARestoreUndidIsNoGap(t *testing.T) {
 	st, _ := c.Snapshot()
 	c.History.Loaded(st.Ledger().Version() + 1) // the next version is truly lost
 	must(c.Operator.CreateTenant(t.Context(), client.TenantSpec{Name: "lost"}))
+	askOthers(t, c.History)
 	check(1, 1)
 }
 

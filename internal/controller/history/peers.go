@@ -74,8 +74,10 @@ func (s *Store) missing() []Gap {
 	return gaps
 }
 
-func (s *Store) wasSought(g Gap) bool {
-	return slices.ContainsFunc(*cmp.Or(s.sought.Load(), new([]Gap)), func(was Gap) bool {
+func (s *Store) wasSought(g Gap) bool { return g.within(s.sought.Load()) }
+
+func (g Gap) within(gaps *[]Gap) bool {
+	return slices.ContainsFunc(*cmp.Or(gaps, new([]Gap)), func(was Gap) bool {
 		return was.After <= g.After && g.Through <= was.Through && was.thinned == g.thinned && was.thinnings == g.thinnings
 	})
 }
@@ -84,6 +86,12 @@ func (s *Store) wasSought(g Gap) bool {
 func (s *Store) GaveUp(g Gap) bool {
 	g.After = max(g.After, s.summary.Load().pruned)
 	return g.Old || g.thinned || g.After >= g.Through || s.wasSought(g)
+}
+
+// Filling reports whether a gap may close soon. One that waits for a controller that does not answer is neither filling nor given up.
+func (s *Store) Filling(g Gap) bool {
+	g.After = max(g.After, s.summary.Load().pruned)
+	return !s.GaveUp(g) && !g.within(s.tried.Load())
 }
 
 func (s *Store) unsought() bool {
@@ -223,7 +231,7 @@ func (s *Store) Repair(ctx context.Context, peers func() (others []Fetch, all bo
 		if time.Since(last) < fillEvery && (!answered || !s.unsought()) {
 			continue
 		}
-		gaps := s.missing()
+		gaps, wanted := s.missing(), s.wanted()
 		others, all := peers()
 		if !all {
 			continue
@@ -238,6 +246,9 @@ func (s *Store) Repair(ctx context.Context, peers func() (others []Fetch, all bo
 			cancel()
 		}
 		last = time.Now()
+		if slices.Equal(wanted, s.wanted()) {
+			s.tried.Store(&wanted)
+		}
 		if answered && slices.Equal(gaps, s.missing()) {
 			s.sought.Store(&gaps)
 		}

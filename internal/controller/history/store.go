@@ -35,6 +35,8 @@ type Store struct {
 	summary atomic.Pointer[summary]
 	// sought has the gaps of which the others were last found to have nothing.
 	sought atomic.Pointer[[]Gap]
+	// tried has those that a round of the others last left as they were, even if some did not answer.
+	tried atomic.Pointer[[]Gap]
 	// spare is the room that was last found, and needed the size of the last copy that did not fit in it.
 	spare, needed atomic.Int64
 	thinnings     atomic.Int64

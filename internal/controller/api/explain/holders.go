@@ -114,6 +114,9 @@ type handover struct {
 
 // handovers lists the records of a query that are wanted, up to one more than mostHandovers.
 func handovers(ctx context.Context, s *frame.Server, v *history.View, q history.Query, wanted func(*model.Record) bool) (list []handover, _ error) {
+	if err := trail.CheckFilled(s, v.Gaps(q)); err != nil {
+		return nil, err
+	}
 	var records []*model.Record
 	err := v.Scan(ctx, q, func(r *model.Record) bool {
 		if wanted(r) {
@@ -200,6 +203,9 @@ func restoresDuring(ctx context.Context, s *frame.Server, from, until model.Time
 
 // holdOf goes by the first trail that has waited for a restore. It gives zeros if the history has none.
 func holdOf(ctx context.Context, s *frame.Server, v *history.View, restore id.Version, trails []id.Tenant) (began, ended model.Time, _ error) {
+	if err := trail.CheckFilled(s, v.Gaps(history.Query{After: restore - 1, Through: restore})); err != nil {
+		return 0, 0, err
+	}
 	for _, t := range trails {
 		r, enforced, err := rolloutOf(ctx, s, v, t, restore)
 		if err != nil {

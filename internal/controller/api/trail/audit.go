@@ -77,11 +77,14 @@ func InHistory(ctx context.Context, s *frame.Server, work func(ctx context.Conte
 		return work(ctx, v, newest)
 	})
 	if missing, ok := errors.AsType[*history.MissingError](err); ok {
+		if !s.Opts.History.GaveUp(missing.Gap) && !undone(s, missing.Gap) {
+			return stillCopying()
+		}
 		since := ""
 		if missing.Until != 0 {
 			since = ", and from " + s.Calendar().Date(missing.Until).Time().Format(time.RFC3339Nano)
 		}
-		return frame.Fail(client.CodeNoHistory, "at", "this controller's history answers only from version %d on%s; what came before is past the retention, lost, or still being copied from the others", missing.Through, since)
+		return frame.Fail(client.CodeNoHistory, "at", "this controller's history answers only from version %d on%s; what came before is past the retention, or lost", missing.Through, since)
 	}
 	if undated, ok := errors.AsType[*history.UndatedError](err); ok {
 		return frame.Fail(client.CodeNoHistory, "at", "the history cannot tell how things were then, since %s: ask about a version instead", undated)
@@ -90,6 +93,23 @@ func InHistory(ctx context.Context, s *frame.Server, work func(ctx context.Conte
 		return frame.Fail(client.CodeUnavailable, "", "this controller could not read its history in time: try again")
 	}
 	return err
+}
+
+// CheckFilled sends the caller to another controller while this one is copying into any of the gaps.
+func CheckFilled(s *frame.Server, gaps []history.Gap) error {
+	if slices.ContainsFunc(gaps, func(g history.Gap) bool { return s.Opts.History.Filling(g) && !undone(s, g) }) {
+		return stillCopying()
+	}
+	return nil
+}
+
+func undone(s *frame.Server, g history.Gap) (is bool) {
+	s.Backend.Peek(func(st *store.View) { is = g.Undone(st.Ledger()) })
+	return is
+}
+
+func stillCopying() error {
+	return frame.Fail(client.CodeUnavailable, "", "this controller lacks that part of the history, and may yet copy it from the others: try another, or retry")
 }
 
 // place is a cursor. Several tenants' records can share a version.
@@ -121,10 +141,11 @@ func (s routes) audit(ctx context.Context, in *AuditRange, group, vm string) (*f
 		out.Body.Items, out.Body.Version = []client.AuditEntry{}, client.Version(newest)
 		var ledger *rollout.Ledger
 		s.Backend.Peek(func(st *store.View) { ledger = st.Ledger() })
-		for _, gap := range v.Gaps(q) {
-			if !f.mayLack(gap) {
-				continue
-			}
+		gaps := f.gaps(v, q)
+		if err := CheckFilled(s.Server, gaps); err != nil {
+			return err
+		}
+		for _, gap := range gaps {
 			shown := client.HistoryGap{After: client.Version(gap.After), Through: client.Version(gap.Through), Until: timeOrNil(s.Calendar().Date(gap.Until)), SummariesOnly: gap.Old}
 			if gap.Undone(ledger) {
 				out.Body.Undone = append(out.Body.Undone, shown)
@@ -236,13 +257,22 @@ func (f *filter) matches(d *client.AuditDetail) bool {
 // mayLack reports whether a gap reaches into the tenant's life.
 func (f *filter) mayLack(gap history.Gap) bool { return gap.Until == 0 || gap.Until >= f.created }
 
+// gaps returns those of a query that reach into the tenant's life.
+func (f *filter) gaps(v *history.View, q history.Query) []history.Gap {
+	return slices.DeleteFunc(v.Gaps(q), func(g history.Gap) bool { return !f.mayLack(g) })
+}
+
 // unknown refuses a name that nothing has, or is known to have had.
 func (f *filter) unknown(v *history.View, t id.Tenant, kind, name string) error {
 	refusal := frame.Missing(kind, name)
-	if slices.ContainsFunc(v.Gaps(history.Query{Keys: []history.Key{history.Tenant(t)}, Through: id.Forever}), f.mayLack) {
+	if len(f.gaps(v, wholeTrail(t))) > 0 {
 		refusal.Message += "; a deleted one may have had the name in a part of the history that is missing, which the unfiltered trail names"
 	}
 	return refusal
+}
+
+func wholeTrail(t id.Tenant) history.Query {
+	return history.Query{Keys: []history.Key{history.Tenant(t)}, Through: id.Forever}
 }
 
 // shows leaves out a record that has each of several objects' keys, but says nothing of them together.
@@ -276,6 +306,11 @@ func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRan
 		group.ID = cmp.Or(group.ID, cmp.Or(st.Group(c.Tenant, group), &model.Group{}).ID)
 		vm.ID = cmp.Or(vm.ID, cmp.Or(st.VM(c.Tenant, vm), &model.VM{}).ID)
 	})
+	defer func() {
+		if client.CodeOf(err) == client.CodeNotFound { // what it names may be in a part that is still to come
+			err = cmp.Or(CheckFilled(s.Server, f.gaps(v, wholeTrail(c.Tenant))), err)
+		}
+	}()
 	if c.Tenant != id.Fleet && !exists { // an operator can ask about a deleted tenant
 		if last, err := v.Last(ctx, history.Tenant(c.Tenant)); last == nil {
 			return f, cmp.Or[error](err, frame.Missing("tenant", c.Tenant.String()))

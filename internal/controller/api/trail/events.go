@@ -198,7 +198,7 @@ func (r *reader) catchUp(ctx context.Context, through id.Version) error {
 		reached := through
 		err := InHistory(ctx, r.Server, func(ctx context.Context, v *history.View, _ id.Version) (err error) {
 			q := history.Query{Keys: r.keys, After: r.sent, Through: through}
-			if err := r.checkGaps(v.Gaps(q)); err != nil {
+			if err := r.checkGaps(r.gaps(v, q)); err != nil {
 				return err
 			}
 			if r.tenant != history.AnyTenant {
@@ -224,14 +224,12 @@ func (r *reader) catchUp(ctx context.Context, through id.Version) error {
 
 // checkGaps refuses to pass over events.
 func (r *reader) checkGaps(gaps []history.Gap) error {
-	r.Backend.Peek(func(st *store.View) {
-		gaps = slices.DeleteFunc(gaps, func(g history.Gap) bool { return !r.mayLack(g) || g.Undone(st.Ledger()) })
-	})
+	gaps = slices.DeleteFunc(gaps, func(g history.Gap) bool { return undone(r.Server, g) })
 	if len(gaps) == 0 {
 		return nil
 	}
 	if !slices.ContainsFunc(gaps, r.Opts.History.GaveUp) {
-		return frame.Fail(client.CodeUnavailable, "", "this controller is still copying that part of the history from the others: try another, or retry")
+		return stillCopying()
 	}
 	return frame.Fail(client.CodeNoHistory, "after", "the events after version %d are no longer all kept, only those after version %d: list what you need again, and follow from that list's version", r.sent, gaps[len(gaps)-1].Through)
 }
