@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"net/http"
@@ -77,17 +78,20 @@ type EventQuery struct {
 	VM      VMID
 	Token   TokenID
 	Address string
+	// OnOutage, if set, is told once each time that no controller has resumed the stream for RetryFor.
+	OnOutage func(error)
 }
 
-// Events follows the tenant's events in order, with no gap and no repeat, until ctx ends. It resumes by itself on any controller.
+// Events follows the tenant's events in order, with no gap and no repeat, until ctx ends.
+// Once the stream has begun, it resumes by itself on any controller, however long all of them are away.
 // It fails with CodeNoHistory if the history no longer reaches that far, or if a restore has undone that version: list afresh, and follow from there.
 func (t *TenantClient) Events(ctx context.Context, q EventQuery) iter.Seq2[Event, error] {
-	return t.c.events(ctx, t.path, q)
+	return t.c.events(ctx, t.path, q, false)
 }
 
 // Events follows the events of hosts, pools, tenants and tokens or, given a Token or an Address, the changes in all tenants too. Operators only.
 func (c *Client) Events(ctx context.Context, q EventQuery) iter.Seq2[Event, error] {
-	return c.events(ctx, "/v1", q)
+	return c.events(ctx, "/v1", q, false)
 }
 
 // The headers of a stream of events. They give the ids that its names stood for, which a reader must use when it resumes.
@@ -97,16 +101,16 @@ const (
 	EventsVMHeader     = "Palisade-Vm"
 )
 
-func (c *Client) events(ctx context.Context, scope string, q EventQuery) iter.Seq2[Event, error] {
+func (c *Client) events(ctx context.Context, scope string, q EventQuery, begun bool) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		scope, q := scope, q
+		scope, q, begun := scope, q, begun
 		for ctx.Err() == nil {
 			query := url.Values{"group": {string(q.Group)}, "vm": {string(q.VM)}, "token": {string(q.Token)}, "address": {q.Address}}
 			if q.After != nil {
 				query.Set("after", formatVersion(*q.After))
 			}
 			var s stream
-			err := c.Get(ctx, withQuery(scope+"/events", query), &s)
+			err := c.getNext(ctx, withQuery(scope+"/events", query), &s, begun, q.OnOutage)
 			if err == nil {
 				if tenant := s.header.Get(EventsTenantHeader); tenant != "" {
 					scope = c.Tenant(TenantID(tenant)).path
@@ -114,7 +118,7 @@ func (c *Client) events(ctx context.Context, scope string, q EventQuery) iter.Se
 				q.Group, q.VM = cmp.Or(GroupID(s.header.Get(EventsGroupHeader)), q.Group), cmp.Or(VMID(s.header.Get(EventsVMHeader)), q.VM)
 				wanted := true
 				s.readEvents(func(e Event) bool {
-					if q.After == nil || e.Version > *q.After {
+					if begun = true; q.After == nil || e.Version > *q.After {
 						q.After, wanted = new(e.Version), yield(e, nil)
 					}
 					return wanted
@@ -128,6 +132,24 @@ func (c *Client) events(ctx context.Context, scope string, q EventQuery) iter.Se
 				yield(Event{}, err)
 				return
 			}
+		}
+	}
+}
+
+// getNext is Get for one who follows. Once that has begun, it outlasts any outage, and the overload that may come after one.
+func (c *Client) getNext(ctx context.Context, path string, out any, begun bool, onOutage func(error)) error {
+	for {
+		err := c.Get(ctx, path, out)
+		passes := CodeOf(err) == CodeUnavailable || CodeOf(err) == CodeOverloaded && !c.cfg.NoRetryOverloaded
+		if !begun || !passes || ctx.Err() != nil {
+			return err
+		}
+		if onOutage != nil {
+			onOutage(err)
+			onOutage = nil
+		}
+		if refusal, _ := errors.AsType[*Error](err); !sleep(ctx, backOff(refusal, 1)) {
+			return ctx.Err()
 		}
 	}
 }

@@ -95,6 +95,8 @@ type AuditQuery struct {
 	OnUndone func(HistoryGap)
 	// OnNamesakes, if set, is told once of other groups or VMs that had the name in Group or VM, whose entries are left out.
 	OnNamesakes func(ids []string)
+	// OnOutage is that of EventQuery, for Follow, which outlasts any outage after its first page. It may be called on another goroutine.
+	OnOutage func(error)
 }
 
 // Audit lists the tenant's writes, oldest first.
@@ -125,9 +127,9 @@ func (c *Client) audit(ctx context.Context, scope string, q AuditQuery) iter.Seq
 				}
 			}
 		}
-		for {
-			page, err := get[AuditPage](ctx, c, withQuery(scope+"/audit", query))
-			if err != nil {
+		for begun := false; ; begun = q.Follow {
+			var page AuditPage
+			if err := c.getNext(ctx, withQuery(scope+"/audit", query), &page, begun, q.OnOutage); err != nil {
 				yield(AuditEntry{}, err)
 				return
 			}
@@ -167,8 +169,8 @@ func (c *Client) audit(ctx context.Context, scope string, q AuditQuery) iter.Seq
 
 // followTrail goes on from a page with the stream of events. It asks for more pages if that meets a gap or a restore, which they describe.
 func (c *Client) followTrail(ctx context.Context, scope string, q AuditQuery, resolved url.Values, after Version, yield func(AuditEntry, error) bool) (_ Version, more bool) {
-	from := EventQuery{After: new(after), Group: GroupID(resolved.Get("group")), VM: VMID(resolved.Get("vm")), Token: TokenID(resolved.Get("token")), Address: q.Address}
-	for e, err := range entriesOf(ctx, func(ctx context.Context) iter.Seq2[Event, error] { return c.events(ctx, scope, from) }) {
+	from := EventQuery{After: new(after), Group: GroupID(resolved.Get("group")), VM: VMID(resolved.Get("vm")), Token: TokenID(resolved.Get("token")), Address: q.Address, OnOutage: q.OnOutage}
+	for e, err := range entriesOf(ctx, func(ctx context.Context) iter.Seq2[Event, error] { return c.events(ctx, scope, from, true) }) {
 		if CodeOf(err) == CodeNoHistory {
 			return max(after, q.After), true
 		}

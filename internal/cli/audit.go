@@ -33,7 +33,7 @@ func auditCommand() *cobra.Command {
 		case fleet && (query.Group != "" || query.VM != ""):
 			return errors.New("groups and VMs belong to a tenant: name it with --tenant")
 		}
-		query.NewestFirst, query.OnMissing, query.OnUndone = last > 0, s.noteMissing, s.noteUndone
+		query.NewestFirst, query.OnMissing, query.OnUndone, query.OnOutage = last > 0, s.noteMissing, s.noteUndone, s.noteOutage
 		query.OnNamesakes = func(ids []string) {
 			fmt.Fprintf(s.ErrOrStderr(), "the name once stood for %s too: to see those changes, give an id\n", strings.Join(ids, ", "))
 		}

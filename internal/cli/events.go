@@ -21,6 +21,7 @@ func eventsCommand() *cobra.Command {
 		if s.Flags().Changed("after") {
 			query.After = new(client.Version(after))
 		}
+		query.OnOutage = s.noteOutage
 		events := s.Tenant.Events(s.Context(), query)
 		if me.Role == client.RoleOperator && tenantFlag(s.Command) == "" {
 			if query.VM != "" {
@@ -46,11 +47,15 @@ func eventsCommand() *cobra.Command {
 		}
 		return nil
 	})
-	cmd.Long = cmd.Short + ", until an interrupt.\n\nNo event is missed or repeated, even if a controller fails. An operator who names no tenant follows hosts, pools, tenants and tokens."
+	cmd.Long = cmd.Short + ", until an interrupt.\n\nNo event is missed or repeated, even if all the controllers are down for a time. An operator who names no tenant follows hosts, pools, tenants and tokens."
 	cmd.Example = "  palisade events\n  palisade events --vm web-1 --after 1200 -o json"
 	cmd.Flags().Uint64Var(&after, "after", 0, "begin after this `version`, and not now")
 	cmd.Flags().StringVar((*string)(&query.VM), "vm", "", "only this `VM`'s changes and states")
 	return cmd
+}
+
+func (s *Session) noteOutage(err error) {
+	fmt.Fprintf(s.ErrOrStderr(), "waiting for a controller, to go on where this left off: %v\n", err)
 }
 
 func eventLines(e *client.Event) (lines []string) {

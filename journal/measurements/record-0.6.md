@@ -64,7 +64,7 @@ During all or part of runs 3, 4 and 11 to 13, a fault of the machine kept QEMU f
 | | what happened | what was done |
 | --- | --- | --- |
 | 1 | A retry that added a sign-in rule, with no `secret_sha256`, got 409 `already_applied` and the advice to revoke it, though a rule has no secret. The Go client sends a hash, and was spared. | Fixed in 641a6091. Run 19 checked 319 such retries. |
-| 2 | `palisade events` exits with 1 once no controller has served it for 5 s. The manual said only that it resumes by itself. Nothing was missed after `--after`. | The manual says so. The check now allows just that exit. |
+| 2 | `palisade events` exits with 1 once no controller has served it for 5 s. The manual said only that it resumes by itself. Nothing was missed after `--after`. | The later runs allowed just that exit. It has since been fixed, for `audit --follow` too: a stream that has begun waits through any outage. Tests cover that, and no recorded run does. |
 | 3 | With a new leader about every 10 s, a recovery that was due had not begun 148 s later, and `vm show` gave no reason. By design, a leader recovers nothing in its first 30 s. | The manual and `vm show` say so. The plan's faults now end 65 s after the cut. |
 | 4 | A new controller showed the cluster's own certificate for the operator's name, for at least 2.4 s while there was no leader. | The manual says so. The check allows that only until the controller is first ready. |
 | 5 | A token that is limited to groups got 200 for an edit outside them that altered nothing. | The manual says so. The check's edits now alter something. |
@@ -154,7 +154,7 @@ Traffic is a sample, so a flow that opened for a few milliseconds would most lik
 | --- | --- |
 | Run 6: three reads showed a block's end 1.02 s later than the model had it. | Its commit was late, and a `ttl` [counts from the commit](../../docs/tenants/blocks.md#expiry). The model now checks that such a move is by the block's own `ttl`. The record was judged again, not made again. |
 | Run 6: a spoiled record was not caught. It lacked one arrival in 5,000, and none of those was owed. | It now lacks one in 200. |
-| Run 15: a wiped controller gave `no_history` four times, within a second of being ready. | It [copies its history afterwards](../../docs/tenants/history.md#copies-and-damage), and names the gap meanwhile. That is now allowed for 5 s. The record was judged again. |
+| Run 15: a wiped controller gave `no_history` four times, within a second of being ready. | The check was loosened to allow that for 5 s, and the record was judged again. **But the alarm was right**, since the cluster had that history. Such a controller now [answers 503](../../docs/tenants/history.md#copies-and-damage) for a past moment, a page of the trail or a deleted name. An unfiltered stream of a living tenant's events already did, and usage too. A test covers the fix, and no recorded run does. |
 | Run 19: 29 new VMs were refused a host or an address during the upgrade. | [The hold](../../docs/operators/upgrade.md#restart-the-controllers) hands out no address. Those two refusals are now allowed there, and only there. |
 | Run 10 expected a sign-in straight after a restore. | The manual had just changed to refuse those for five minutes, and so has the check. |
 | In trials, a deletion seemed late before any stream was open, and VMs of 0.5.0 had no event of their state. | The streams open first, and such VMs start from the list, as the manual advises. |
