@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-// fitful has one change for each request, and then answers with the trouble for an hour.
+// fitful has one change for each request, and then answers with the trouble for five minutes.
 func fitful(trouble http.HandlerFunc) http.HandlerFunc {
 	var back time.Time
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -25,7 +25,7 @@ func fitful(trouble http.HandlerFunc) http.HandlerFunc {
 			trouble(w, r)
 			return
 		}
-		back = time.Now().Add(time.Hour)
+		back = time.Now().Add(5 * time.Minute)
 		after, _ := strconv.Atoi(r.URL.Query().Get("after"))
 		entry := client.AuditEntry{Version: client.Version(after + 1)}
 		switch {
@@ -82,7 +82,7 @@ func TestAFollowerOutlastsAnOutageOnceItHasBegun(t *testing.T) {
 		} {
 			synctest.Test(t, func(t *testing.T) {
 				tenant, _ := connect(t, client.Config{RetryFor: 5 * time.Second}, c.controller)
-				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Hour)
+				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 				began, outages := time.Now(), make(chan error, 1<<16)
 				got, err := follow(ctx, tenant, func(err error) { outages <- err })
 				if cancel(); !slices.Equal(got, c.want) || client.CodeOf(err) != c.code || len(outages) != c.outages || err != nil && time.Since(began) > 6*time.Second {
