@@ -27,6 +27,7 @@ func (w *world) misread(c *controller) {
 }
 
 // asRead returns the commands as the controller's state gets them.
+// A restore is never misread. The product applies it once, to a backup, and only the simulation sends it through the log.
 func (c *controller) asRead(commands [][]byte) [][]byte {
 	a := c.w.astray
 	if a == nil || a.controller != c || a.end != nil {
@@ -35,7 +36,7 @@ func (c *controller) asRead(commands [][]byte) [][]byte {
 	for i, encoded := range commands {
 		command, err := apply.Decode(encoded)
 		c.w.must(err)
-		if a.misreads(command) {
+		if command.Restore == nil && a.misreads(command) {
 			a.end, commands = c.w.control("misread", c), slices.Clone(commands)
 			commands[i] = (&apply.Command{Request: command.Request, CreateTenant: new(apply.CreateTenant)}).Encode()
 			break

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 func TestAControllerThatMisreadsHaltsAlone(t *testing.T) {
@@ -33,4 +34,15 @@ func TestAControllerThatMisreadsHaltsAlone(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARestoreIsNeverMisread(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		w.astray = &astray{controller: w.follower(), misreads: func(c *apply.Command) bool { return c.Restore != nil }}
+		w.restore(nil)
+		w.await(3*timing.Lease, "the hold to end", func() bool { return w.outcome.Paths[Resumed] })
+		if w.outcome.Paths["misread"] {
+			w.fail(TrueResults, "a controller has misread the restore")
+		}
+	})
 }
