@@ -240,6 +240,7 @@ These hold corner cases and mechanisms that are too fine for the manual.
 - [What a request costs](measurements/request-cost.md)
 - [Reviews of changed tests](measurements/reviews.md)
 - [Five times Kestrel, and faults on real machines](measurements/scale.md)
+- [Fresh seeds of the simulation, on 0.6](measurements/seeds-0.6.md)
 - [A region, and 20,000 hosts, on separate machines](measurements/separate-machines.md) (partly superseded)
 - [Hosts that are short of CPU](measurements/starved-hosts.md)
 - [Where a region's time goes](measurements/where-time-goes.md)

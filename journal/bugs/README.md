@@ -321,6 +321,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A lagging host went dark as an outage began](leases/lease-ran-out-as-outage-began.md)
 - [Hosts lose their first leases as a large fleet joins](leases/leases-lost-as-fleet-joins.md)
 - [A host was fenced although a new witness could reach it](leases/new-witness-cannot-serve.md)
+- [Old replies hide a host's deafness](leases/old-replies-hide-deafness.md)
 - [No witnesses in a hold, after their restarts, or once a rack is lost](leases/panel-gaps.md)
 - [The causes of the simulation's rare failures](leases/rare-seeds.md)
 - [Witnesses that came back at new addresses hung every change](leases/renumbered-witnesses.md)

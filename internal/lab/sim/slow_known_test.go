@@ -127,3 +127,22 @@ func TestKnownTwoLostReportsMakeAChangeLate(t *testing.T) {
 		return false
 	}))
 }
+
+// The host's grants are lost until the witnesses have replied to it. It is renewed, and then goes deaf.
+func TestKnownAHostThatGoesDeafJustAfterMissedRenewalsHoldsABarrierLonger(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, inAnySeed(t, ideal, func(w *world) bool {
+		const deafBound = 5500 * time.Millisecond
+		h, replied := w.ordinary(), false
+		h.losesDatagram = func(b []byte) bool {
+			replied = replied || wire.KindOf(b) == wire.KindReceipt
+			return !replied && wire.KindOf(b) == wire.KindGrant
+		}
+		w.await(timing.Late, "a witness to reply", func() bool { return replied })
+		w.pass(timing.Retry)
+		w.deafenFor(3*timing.Lease, h)
+		v, logged := w.barrier(), w.now
+		w.await(2*timing.Lease, "the change to be confirmed", func() bool { return w.truth.Enforced(w.tenants[0].id, v) })
+		return w.now > logged.Add(deafBound)
+	}))
+}

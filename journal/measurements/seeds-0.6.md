@@ -1,0 +1,30 @@
+# Fresh seeds of the simulation, on 0.6
+
+These are seeds of [the main simulation](../../docs/contributing/simulation.md) that no test uses. A seed replays only on its own commit.
+
+| commit | first seed | seeds | changes | packets | seeds that failed |
+| --- | --- | --- | --- | --- | --- |
+| 5c23593c9 | 61000000 | 28,615 | 2,961,314 | 82,090,169 | 4 |
+| de6fecfa4 | 62000000 | 12,500 | 1,282,204 | 35,879,595 | 1 |
+
+The first run finished five batches of 5,000 seeds, and was stopped after 3,615 of the sixth.
+
+No seed wrongly allowed a packet or lost a change.
+
+## The failures
+
+| seed | what failed | what it was | what was done |
+| --- | --- | --- | --- |
+| 61004355, 61015260, 61015318 | The faults never ended. | It was a gap in the simulation, which waited for a controller to halt after a misreading, though a snapshot had replaced its state. | 7e30402c0 ends the fault with the snapshot. |
+| 61026919 | A change waited 6.6 s for a deaf host, where the bound is 5.5 s. | It is a bug of time in the product: [old replies hide a host's deafness](../bugs/leases/old-replies-hide-deafness.md). | It is the known issue `deaf-after-missed-renewals`. |
+| 62001160 | A controller would have called a change enforced during a restore's hold. | It was a gap in the simulation, which made a fault that the product cannot have. | The simulation no longer misreads a restore. |
+
+## The misread restore
+
+The simulation stands in for a restore by sending that command through the running log. In seed 62001160 one controller misread it, and an advance that the leader had planned just before was logged just after.
+The other controllers were held, and ignored the advance. That one applied it, and would have [answered from it](../decisions/fewer-trips.md#the-answer-comes-from-the-advance).
+
+The product applies a restore once, to a backup, before any controller runs on it. No advance can be on its way then, and no controller has a state from before it.
+The only other hold is an upgrade's, which does come through the log. But a leader plans no advance before that command, nor during a hold. That was checked by reading the code, and not by a test.
+
+On its own commit, with only that change to the simulation, the seed passes. The controller then misreads the next command, and halts.
