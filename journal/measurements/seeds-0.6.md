@@ -18,6 +18,8 @@ No seed wrongly allowed a packet or lost a change.
 | 61004355, 61015260, 61015318 | The faults never ended. | It was a gap in the simulation, which waited for a controller to halt after a misreading, though a snapshot had replaced its state. | 7e30402c0 ends the fault with the snapshot. |
 | 61026919 | A change waited 6.6 s for a deaf host, where the bound is 5.5 s. | It is a bug of time in the product: [old replies hide a host's deafness](../bugs/leases/old-replies-hide-deafness.md). | It is the known issue `deaf-after-missed-renewals`. |
 | 62001160 | A controller would have called a change enforced during a restore's hold. | It was a gap in the simulation, which made a fault that the product cannot have. | The simulation no longer misreads a restore. |
+| 62017069 | A change waited 262 ms with no fault, where 250 are allowed. | It is the known issue `rare-late-change`: [a follower's report was lost in each of its two steps](../bugs/link/late-with-no-fault.md#one-lost-report-in-each-of-a-changes-two-steps). | Nothing. |
+| 62023651 | A change waited 6.2 s for a stuttering host, where the checker allows 5.25 s. | The checker is stricter than the promise, since it is not told of vouches that make no lease. | Nothing, so a like seed will fail again. |
 
 ## The misread restore
 
@@ -28,3 +30,11 @@ The product applies a restore once, to a backup, before any controller runs on i
 The only other hold is an upgrade's, which does come through the log. But a leader plans no advance before that command, nor during a hold. That was checked by reading the code, and not by a test.
 
 On its own commit, with only that change to the simulation, the seed passes. The controller then misreads the next command, and halts.
+
+## Vouches that make no lease
+
+In seed 62023651 the agent of a witness ran for a moment every 1.2 s, and lost a third of its datagrams. It could use no new grant, so it asked the witnesses, and heard some of their replies.
+One vouched for it at 20.62 s, and another at 21.81 s. It never held a majority of vouches, but the leader could not know that, since the host's own seat might have made the third. Its session was written off at 25.79 s, a lease after the first of the two.
+
+[Bounded wait](../../docs/guarantees.md#bounded-wait) counts from the last vouch, and the change was confirmed 3.3 s after that. But the simulation records a vouch only when it extends a host's lease.
+Recording every vouch would also excuse those for a deaf host, and so would have hidden seed 61026919. The checker is therefore unchanged.
