@@ -1,6 +1,6 @@
 # Leaving a flood of reads in its connections
 
-This follows [what the budget's entry says of floods of reads](budget.md#floods-of-reads). Two designs end the collapse. **Neither is merged,** since neither has been shown to cost a steady region nothing.
+This follows [what the budget's entry says of floods of reads](budget.md#floods-of-reads). Two designs end the collapse. **Neither is merged,** since the second slowed a busy region, and the first probably would.
 
 ## The problem
 
@@ -72,7 +72,22 @@ Neither lost a lease or mistreated a probe. Both broke Bounded wait.
 | Changes' p99 | 121; 129; 112 | 135; 170; 135 |
 
 All six kept every promise, refused nothing and used 10.2 cores. But **the steady region was slower in all three pairs,** and we did not trace why.
-Outside a flood the design adds only a few counters. So we suspect that 512 reads do queue there, as they wake after the applier has lagged for 80 ms. The patch therefore acts from 2,048 on, **which has not been timed.**
+Outside a flood the design adds only a few counters. So we suspect that 512 reads do queue there, as they wake after the applier has lagged for 80 ms. The patch therefore acts from 2,048 on.
+
+## On separate machines
+
+That version ran `region` in turn with the same code without it, on 33 machines whose controllers were three quarters full. All four runs were inconclusive about time.
+
+| seeds 40201 and 40202 | without | with it |
+| --- | --- | --- |
+| Refused in the steady 30 s | none; none | 4,781; 520 |
+| Refused in the whole run | 23,906; 20,355 | 48,972; 34,871 |
+| Reads' p50, ms | 56; 47 | 115; 76 |
+| Reads' p99, ms | 478; 432 | 713; 585 |
+| Reads that failed | 122; none | none; none |
+
+**So the higher bar did not help, and the design was rejected.** We did not trace it. A busy region's meter may often find reads overloaded, and writes then wait behind the reads on their connection.
+The next attempt should give writes connections of their own, or act only on an overload that lasts.
 
 ## What is left
 
