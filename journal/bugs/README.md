@@ -508,6 +508,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A backup succeeds and cannot be restored](restore/backup-unrestorable.md)
 - [A restore took an altered state without a word](restore/backup-was-not-checked.md)
 - [A cloned witness let a lease outlive a restore](restore/clone-outlived-restore.md)
+- [A cold host never asks for new keys](restore/cold-host-never-asks-for-keys.md)
 - [Hosts that were cut off before a restore never rejoined](restore/cut-off-hosts-never-rejoined.md)
 - [One damaged file of usage failed a whole restore](restore/damaged-usage-failed-restore.md)
 - [A detachment during a restore's rest left no entry in the trail](restore/detach-in-rest-left-no-record.md)

@@ -360,8 +360,7 @@ func (c *Core) takePulled(now time.Time, from policy.Endpoint, b []byte) bool {
 	case wire.KindSummons:
 		c.summoned(now, from)
 	case wire.KindUnknown:
-		// A cold pull goes to every replica, and one that is far behind may not know the host yet.
-		c.keys.doubted = c.keys.doubted || c.pulls.count(func(p *Pull) bool { return p.Cold && p.From != from }) == 0
+		c.keys.doubted = c.keys.doubted || c.pulls.relyOn(from)
 	case wire.KindBorrow:
 		c.lend(b)
 	case wire.KindLent:

@@ -73,6 +73,12 @@ func (ps *pulls) count(is func(*Pull) bool) (n int) {
 	return n
 }
 
+// relyOn reports whether to believe a replica that cannot open the host's datagrams. A cold pull goes to every replica,
+// and one that is far behind may not know the host yet. So while there are such pulls, one of them must be waiting for that replica.
+func (ps *pulls) relyOn(replica policy.Endpoint) bool {
+	return ps.count(func(p *Pull) bool { return p.Cold }) == 0 || ps.count(func(p *Pull) bool { return p.Cold && p.From == replica }) > 0
+}
+
 // Pulled is an answer, decoded.
 type Pulled struct {
 	*wire.Pulled

@@ -114,3 +114,17 @@ func TestADarkHostPullsAllItsTenantsChangesTogether(t *testing.T) {
 		t.Errorf("it has begun %d pulls, and not one for all", len(c.pulls.open))
 	}
 }
+
+// After a restore no replica answers, so its pulls go round them, and may never be at the same one.
+func TestAColdHostDoubtsItsKeysThoughItsPullsAreAtDifferentReplicas(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	first, second, bystander := policy.Endpoint{Addr: 1}, policy.Endpoint{Addr: 2}, policy.Endpoint{Addr: 3}
+	c.pulls.open = []*Pull{{Pull: wire.Pull{Cold: true}, From: first}, {Pull: wire.Pull{Cold: true}, From: second}}
+	unknown := []byte{byte(wire.KindUnknown)}
+	if c.takePulled(now, bystander, unknown); c.keys.doubted {
+		t.Error("it believes a replica that no pull waits for")
+	}
+	if c.takePulled(now, second, unknown); !c.keys.doubted {
+		t.Error("it would never ask for new keys")
+	}
+}
