@@ -5,7 +5,7 @@ These are seeds of [the main simulation](../../docs/contributing/simulation.md) 
 | commit | first seed | seeds | changes | packets | seeds that failed |
 | --- | --- | --- | --- | --- | --- |
 | 5c23593c9 | 61000000 | 28,615 | 2,961,314 | 82,090,169 | 4 |
-| de6fecfa4 | 62000000 | 12,500 | 1,282,204 | 35,879,595 | 1 |
+| de6fecfa4 | 62000000 | 50,000 | 5,157,920 | 143,742,780 | 6 |
 
 The first run finished five batches of 5,000 seeds, and was stopped after 3,615 of the sixth.
 
@@ -20,6 +20,9 @@ No seed wrongly allowed a packet or lost a change.
 | 62001160 | A controller would have called a change enforced during a restore's hold. | It was a gap in the simulation, which made a fault that the product cannot have. | The simulation no longer misreads a restore. |
 | 62017069 | A change waited 262 ms with no fault, where 250 are allowed. | It is the known issue `rare-late-change`: [a follower's report was lost in each of its two steps](../bugs/link/late-with-no-fault.md#one-lost-report-in-each-of-a-changes-two-steps). | Nothing. |
 | 62023651 | A change waited 6.2 s for a stuttering host, where the checker allows 5.25 s. | The checker is stricter than the promise, since it is not told of vouches that make no lease. | Nothing, so a like seed will fail again. |
+| 62028275 | A restore's hold never ended. | It was a hang in the product: [a cold host never asked for new keys](../bugs/restore/cold-host-never-asks-for-keys.md). | It is fixed. |
+| 62031565 | Two hosts were written off, though no witness seemed to know their fences. | It is a gap in the checker, which cannot open what a host sends under a revoked key. | Nothing, so a like seed will fail again. |
+| 62044932 | A controller showed results that were not the log's. | Two voters of three misread one command alike, which the design does not claim to survive. | Nothing, so a like seed will fail again. |
 
 ## The misread restore
 
@@ -38,3 +41,15 @@ One vouched for it at 20.62 s, and another at 21.81 s. It never held a majority 
 
 [Bounded wait](../../docs/guarantees.md#bounded-wait) counts from the last vouch, and the change was confirmed 3.3 s after that. But the simulation records a vouch only when it extends a host's lease.
 Recording every vouch would also excuse those for a deaf host, and so would have hidden seed 61026919. The checker is therefore unchanged.
+
+## A witness's word under its revoked key
+
+In seed 62031565 both hosts were revoked, and fenced at versions 58 and 59. One was enrolled again, but still had its old link key. Under that key it said that it had been revoked by version 61, and so vouched for nobody.
+A replica [hears that word](../bugs/leases/revoked-witnesses.md), and one seat of two is enough. The simulation listens only with a host's newest key, and missed it. In a trial that also listened with the earlier keys, the seed passed.
+
+## Two voters misread one command
+
+In seed 62044932 one controller misread version 146, told the others its hash, and was wiped. Another had been paused meanwhile. It was the next to misread, and its next command was also version 146.
+The simulation's misreading always gives the same result, so the two hashes were equal and made a majority. The third controller, which was right, halted.
+
+A result counts once most voters have repeated it, so no check can catch that. When the second controller was made to misread version 147 instead, no false result was shown, and the seed passed.
