@@ -5,7 +5,7 @@ These are seeds of [the main simulation](../../docs/contributing/simulation.md) 
 | commit | first seed | seeds | changes | packets | seeds that failed |
 | --- | --- | --- | --- | --- | --- |
 | 5c23593c9 | 61000000 | 28,615 | 2,961,314 | 82,090,169 | 4 |
-| de6fecfa4 | 62000000 | 50,000 | 5,157,920 | 143,742,780 | 6 |
+| de6fecfa4 | 62000000 | 60,000 | 6,193,479 | 172,511,790 | 7 |
 
 The first run finished five batches of 5,000 seeds, and was stopped after 3,615 of the sixth.
 
@@ -23,6 +23,7 @@ No seed wrongly allowed a packet or lost a change.
 | 62028275 | A restore's hold never ended. | It was a hang in the product: [a cold host never asked for new keys](../bugs/restore/cold-host-never-asks-for-keys.md). | It is fixed. |
 | 62031565 | Two hosts were written off, though no witness seemed to know their fences. | It is a gap in the checker, which cannot open what a host sends under a revoked key. | Nothing, so a like seed will fail again. |
 | 62044932 | A controller showed results that were not the log's. | Two voters of three misread one command alike, which the design does not claim to survive. | Nothing, so a like seed will fail again. |
+| 62056812 | A controller would have called a change from before a restore enforced, one advance early. | It is a gap in the simulation. That controller still showed a state from before the restore, which [none can in the product](#the-misread-restore). | Nothing, so a like seed will fail again. |
 
 ## The misread restore
 
