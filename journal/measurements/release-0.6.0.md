@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.6.0
 
-These are all the runs that [performance.md](../../docs/reference/performance.md) summarises. None was repeated or left out. Each section had a fresh 32-core AMD EPYC VM to itself, on which two builds took turns, the older first.
+These are all the runs that [performance.md](../../docs/reference/performance.md) summarises. None was repeated or left out. Each section had a fresh 32-core AMD EPYC VM to itself, on which two builds took turns, the older first, unless it says otherwise.
 "0.5.0" is c38107fe with [the mended bench](../decisions/region-on-one-machine.md). A heading such as `kestrel-peak --duration 15s` stands for `bin/palisade-lab bench workloads/kestrel-peak.json --duration 15s --seed N`.
 
 A line has the build, the seed, the changes refused and due, and p50/p99/the slowest of the accepted ones, in ms. "Never" is a change that ended in an error.
@@ -83,7 +83,7 @@ region --hosts 6000 --rate 2500 --real-hosts 500, with 750,000 reads
 The second build leaves a flood of reads in its connections. It ended the collapse, but the steady load's p99 was worse in all three pairs, so it was not merged. The cores waited 1 to 5 s in each turn.
 
 ```
-flood-reads; the third and fourth columns are of changes
+flood-reads; the counts and times after the seed are of changes
 d35f0916 106601 1721/22599 3246/36021/38403 2468MB FL 16426 65652 2303  ref 27678 rec never BW 11501 RQ 5028 GN 111
 41916e1c 106601 0/22599    12.3/702/1929    728MB  FL 16217 64819 22273 ref 1504  rec 0.8   BW 1421
 d35f0916 106602 1424/22931 950/25564/30856  2975MB FL 16446 65662 1322  ref 17308 rec never BW 10658 RQ 5285 GN 223
@@ -122,3 +122,65 @@ half-region-zone-cold --real-hosts 240
 
 At this size the zone's loss and return are no better than in 0.5.0. Each first late change was due within 6 s of the loss, and so before the return. The slow run with seed 106801 was not traced.
 In these turns 1, 3, 0, 6, 2 and 13 changes were committed and then ended in `vm_failed`. None was due while the zone was off. That is the answer for a VM whose host loses its lease, but why 0.6.0 has more was not traced.
+
+## A flood of reads again: ec41f066, and d23ba3f6 on top of it
+
+This design acts from a queue of 2,048 reads in place of 512, and ran first in each pair. It was rejected for its runs on separate machines, so the release's figures are those of ec41f066.
+In the six turns the cores waited 205, 302, 104, 34, 1 and 131 s. Only the last steady pair gave a verdict, and it shows no cost.
+
+```
+flood-reads
+d23ba3f6 106901 0/23196    16.5/884/2332     733MB  FL 12494 50005 17931 ref 1489  rec 0.5   BW 1520 RQ 1
+ec41f066 106901 1229/23196 10295/55941/57895 2000MB FL 14452 57843 1701  ref 52559 rec never BW 12163 RQ 4741 GN 19
+d23ba3f6 106902 0/22784    14.2/908/2276     732MB  FL 14566 58269 21696 ref 1563  rec 1.0   BW 1992 RQ 51
+ec41f066 106902 1946/22784 2485/28624/32687  2101MB FL 16629 66519 2428  ref 24046 rec never BW 11257 RQ 5162 GN 322
+d23ba3f6 106903 0/23244    14.6/2560/6358    772MB  FL 15398 61624 14543 ref 4101  rec 7.0   BW 2860 RQ 213
+ec41f066 106903 648/23244  6347/31473/33937  1804MB FL 11008 44056 1244  ref 24259 rec never BW 12444 RQ 5949 GN 31
+
+the same steady load as above
+d23ba3f6 107001 0/20768 70.8/451/687   c9.85  1138MB rd 0 236    INC 1525
+ec41f066 107001 0/20768 89.2/1476/1881 c9.50  1179MB rd 276 1040 INC 6646
+d23ba3f6 107002 0/21182 70.6/875/1299  c9.84  1075MB rd 0 367    INC 3375
+ec41f066 107002 0/21182 56.9/305/434   c9.84  1093MB rd 0 125    INC 408
+d23ba3f6 107003 0/20942 51.5/120/200   c10.06 1140MB rd 0 54.3   HELD
+ec41f066 107003 0/20942 54.9/130/192   c10.27 1116MB rd 0 58.6   HELD
+```
+
+In the flood itself, p99 of ec41f066's accepted changes was 56,806, 30,322 and 32,871 ms.
+
+## A whole region and overload, at 6f5cdd13
+
+There was no time to run 0.5.0 in turn with these. The cores waited 31, 6 and 4 s in the three turns.
+
+```
+region --real-hosts 500 --reads 5000, with 300,000 reads
+107101 131846/474658 901/22027/never c13.05 5497MB st48.3 rd 41 1249 P 24628(57026) 6574(25838) 3712(13341) 7846(29826) 4765(5815) No needless drop 2452
+107102 89718/475255  697/8371/29729  c13.22 6178MB st36.5 rd 0 854   P 8735(8464) 8873(19838) 8358(15155) 5167(38325) 3037(7936) INC 185753
+107103 48751/474001  499/7356/18635  c12.94 5672MB st39.5 rd 51 614  P 1704(23) 9238(5807) 8129(9455) 3607(30216) 2545(3250) INC 241541
+
+flood-changes
+107201 129642/266860 335/1326/3488 891MB P 33.7 793(160) 234 1577(129331) 28.3(151) FL 5430 21763 8501 ref 349 rec 0.8 BW 24555 RQ 1968 GN 25
+107202 204087/330627 321/1642/3700 872MB P 23.2 604(9) 124 2038(204003) 99.0(75)    FL 6859 27462 6670 ref 469 rec 0.8 BW 28764 RQ 76 GN 17
+107203 247813/381007 287/1799/3544 859MB P 19.4 467 86.5 2265(247681) 30.3(132)     FL 7913 31659 6627 ref 437 rec 3.8 BW 38678 RQ 130 GN 6
+
+flood-creates
+107301 96917/157245 316/10880/12584 815MB P 31.6 2348 194 11417(96508) 495(409)     FL 1397 5583 487 ref 3387 rec 5.3 BW 37117 RQ 646 GN 17
+107302 64271/120801 402/11877/13825 771MB P 39.3 3814(53) 148 12093(63792) 825(426) FL 995 3988 609  ref 3252 rec 4.0 BW 32259 RQ 861 GN 75
+107303 72461/141818 432/10542/12098 817MB P 35.9 2480(1) 117 11194(72104) 586(356)  FL 1214 4862 740 ref 3198 rec 5.3 BW 38404 RQ 871 GN 814
+
+crowded-renewals --real-hosts 120 --hosts-per-process 1334
+107401 0/100636 94.1/255/407 c5.01 707MB st15.8 INC 1152
+107402 0/100250 126/433/659  c5.14 714MB st16.5 INC 10682
+107403 0/100163 97.0/265/368 c5.02 703MB st17.3 INC 1638
+
+outage-backlog
+107503 0/140470 2650/37584/42632 c4.06 1384MB st4.3 F 23054/38935/42632 ret 1149/11561/13203, and of revocations 998/10473/12072 RQ 1053
+```
+
+The region's first run wrongly denied 2,452 probes, the first at 25.3 s, though no healthy host lost its lease. Five of its changes ended in `vm_failed`. Neither was traced.
+Each flood of writes first broke Bounded wait as the bench began to gauge the best rate, which is itself an overload.
+
+## What was not run
+
+The peak, `ovn-match` and `packed-turnover` did not run again after ec41f066, which changes where a large tenant's VMs are placed.
+Nor did a long run for flat memory, `all-hosts-stall`, `half-region-zone-cut`, lost datagrams, `api-flood`, one real agent, or the applier's replay, whose figures are in [pages.md](../decisions/pages.md#the-result).
