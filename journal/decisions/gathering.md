@@ -46,7 +46,7 @@ A VM's zone is now drawn by lot first. Racks have no count of their own, and are
 
 ## On one machine
 
-**The goal is not shown.** It is no refusal, creates within 1 s at p99, and others' revocations within 500 ms. One machine of 32 cores is too small for the job beside a region's other work, and no run was made on many.
+**The goal is not shown.** It is no refusal, creates within 1 s at p99, and others' revocations within 500 ms. One machine of 32 cores is too small for the job beside a region's other work.
 
 These are single runs, of seed 6001, with 12,000 hosts of which 500 are real. They have `region`'s last three phases, of 3, 6 and 3 s, its whole job, 270,000 VMs, half of its changes and turnover, and no reads.
 The bench names the hosts of its first load, so both fleets began alike. Only the turnover's and the job's VMs are placed, and the large tenants' turnover is gathered too.
@@ -67,3 +67,6 @@ The drops were not traced, and neither was the last row, where one run cannot te
 
 One more run, of the new code alone, had the whole job beside 60,000 VMs and 500 changes a second. It refused 5,057 of 36,132 changes, and the median create took 701 ms. Others' revocations took 253 / 671 ms at p50 / p99.
 Writes waited 2,288 times for the tenant's part of the window, and 826 for credit. The machine was 18% idle, lost 92 core-seconds to its host, and could not keep time. So the tenant's part is the next suspect.
+
+That load ran once more on the release, on an idle machine, with [the scheduler's inbox](backlog.md#the-lock-itself). **It refused nothing.** Creates took 93 / 350 ms at p50 / p99, and others' revocations 73 / 215, though one create broke Bounded wait.
+The known issue's script therefore has half a region's other work, beside which the bug showed. [A whole region](../measurements/where-time-goes.md#the-release-on-separate-machines) still refuses about 20,000 changes for it.

@@ -7,6 +7,22 @@ The bounds of 250 ms were missed in four of the five runs that judge them, on a 
 
 Of the 196 promises of [the earlier list](record-0.5.md#promises), 51 held, 83 held in the part that was tried, 3 were broken in time, 1 was broken and is fixed, and 58 were not checked. [What 0.6.0 adds](#the-new-features) is listed apart.
 
+## The repeat, after the last fixes
+
+All seven runs were repeated once at d8a7f7942, side by side on 32 cores with no other work, and **each held.** After that commit only documents and one known issue's workload changed.
+
+| run | cores | seed |
+| --- | --- | --- |
+| audit | 10 | 136595 |
+| audit-guests, untimed | 6 | 136597 |
+| record, and then clients' `upgrade` | 8 | 136598, 136599 |
+| clients' `features` | 4 | 136600 |
+| clients' `tools` | 4 | 136601 |
+| clients' `guests` | the same 8 as the last two | 136602 |
+
+The checkers were those of the first pass, with [their corrections](#where-the-checkers-were-wrong), four of which made a check looser. Two of those faults have since been fixed, but the checks were not tightened again.
+The counts above and the rest of this page are of the first pass. Tenants' own ranges came after it, and only the audit draws them.
+
 ## Method
 
 Every controller and agent was the unchanged program, as a process in its own network namespace, with its disk on a tmpfs. Guests were emulated.

@@ -199,3 +199,65 @@ The driver's files were lost as the machines were given back, so these figures a
 
 **The backlog never drained.** While the zone was away, about 6,000 changes a second were answered and 7,000 offered. In all 27% were refused, where 0.4.0 refused 2.7% under the same load, with longer between its faults.
 From 55 s the rebooted hosts counted as healthy, and those that had no lease yet **dropped 16,294 allowed probes.** [The causes](../decisions/backlog.md) were found later. None was wrongly allowed, and no change was lost.
+
+## The release, on separate machines
+
+The questions for many machines: does a region's backlog now drain after a zone's loss, does [gathering](../decisions/gathering.md) let the job through, and how do 0.5.0 and 0.6.0 compare in turn? One machine cannot bear that load.
+The answers are only in part, no, and better but far from the goal. Every run was inconclusive about time.
+
+### The first 33 machines
+
+Neighbours took more and more as the runs went on, so these do not tell the builds apart. Both builds have [the backlog's review](../decisions/backlog.md). The second also has gathering and [less garbage](../decisions/garbage.md).
+
+| run, in order | taken from controllers, hosts | result |
+| --- | --- | --- |
+| `region`, second build, seed 40101 | 5%, 11% | The steady p50 / p99 was 132 / 486 ms. It refused 13,294, all from the job's start. |
+| `region`, first build, seed 40101 | 8%, 17% | 234 / 1,216 ms; 33,216 refused |
+| A zone is cut off, and later loses power; second build, seed 40102 | 17%, 16% | 37% refused; back in 3.8 and 12.5 s; 11,013 probes dropped |
+| A zone is cut off; second build, seed 40104, profiled | 3 to 12%, 18% | 14% refused; back in 14.9 s; 10,200 probes dropped. It showed [the scheduler's lock](../decisions/backlog.md#the-lock-itself). |
+
+### The second 33
+
+These had older processors, without AVX-512. Neighbours took 1 to 3% of the controllers and 3 to 5% of the hosts. The new build is ac65cc3c8, and the old is c38107fe with [the mended bench](../decisions/region-on-one-machine.md).
+The order was old, new, new, old, new, old, with [other runs](../decisions/floods.md#on-separate-machines) between them. The first new run was profiled.
+
+| `region`, seeds 40201; 40202; 40203 | 0.6.0 | 0.5.0 |
+| --- | --- | --- |
+| Steady p50, ms | 254; 222; 187 | 264; 343; 203 |
+| Steady p99 | 1,220; 1,017; 1,035 | 6,194; over 1% refused; 4,216 |
+| Refused then | 0; 0; 0 | 1,363; 3,966; 62 |
+| Refused in the burst and 10 s more | 1,282; 1,469; 4,998 | 5,081; 3,411; 7,692 |
+| Refused from the job's start | 22,633; 18,901; 22,240 | 31,703; 29,638; 27,467 |
+| Reads' p50 | 56; 47; 68 | 113; 120; 95 |
+| Reads' p99 | 478; 432; 588 | 1,436; 1,212; 1,001 |
+| Probes lost in transit | 0; 0; 0 | 10; 57; 492 |
+| Seconds to load | 108; 124; 127 | 157; 144; 145 |
+
+[The manual](../../docs/reference/scale.md) has the single runs of the zone's loss (seed 40204), `kestrel-x5` (40205) and `region-x2` (40206).
+
+This is the steady 30 s of the new build's second run. Round trips were not measured again, so the limit is the one above.
+
+| | wide | narrow |
+| --- | --- | --- |
+| **The limit** for a revocation; a swap | 24; 36 | 16; 20 |
+| **Confirmed** | **317 / 1,081** | **169 / 941** |
+| Committed, and at the first host | 39 / 574 | 45 / 444 |
+| At half of its hosts | 56 / 591 | 54 / 484 |
+| At 90% | 80 / 648 | 72 / 520 |
+| At the last | 200 / 691 | 89 / 559 |
+| A swap's floor: at the first host; at the last | 269 / 646; 415 / 1,007 | 167 / 856; 223 / 980 |
+| From the last host to the client's answer | 76 / 619 | 62 / 544 |
+
+| share of the cores' time | computing | sending and receiving | on disk | taken by neighbours | waiting |
+| --- | --- | --- | --- | --- | --- |
+| Controllers | 48% | 25% | 1% | 3% | 23% |
+| Hosts | 20% | 19% | 0% | 5% | 56% |
+
+A change waited on average 5 ms in the log's queue, 49 for its commit, 130 in the first barrier and 78 in the second. For 319 of 338 wide changes, the last host was on one machine, whose workers stalled.
+
+### What stands in the way
+
+1. **One slow machine of hosts sets the tail of nearly every wide change.** It takes 120 ms from 90% of the hosts to the last.
+2. **The controllers are three quarters full, and their profile is flat.** Of their own 4.3 cores each, handlers take 25%, the HTTP/2 server's other goroutines 13%, lanes 15% and the applier 14%. Marking takes under 3%.
+3. **The applier takes 0.6 of a core at the steady rate,** so a burst or a job fills it. With gathering, the job waits far more for the log's window than for credit.
+4. **A commit is no quicker than in 0.5.0:** 49 ms against 47, in one run of each. It now waits until most voters have repeated its result.
