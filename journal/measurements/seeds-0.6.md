@@ -6,6 +6,7 @@ These are seeds of [the main simulation](../../docs/contributing/simulation.md) 
 | --- | --- | --- | --- | --- | --- |
 | 5c23593c9 | 61000000 | 28,615 | 2,961,314 | 82,090,169 | 4 |
 | de6fecfa4 | 62000000 | 60,000 | 6,193,479 | 172,511,790 | 7 |
+| d8a7f7942 | 63000000 | 40,000 | 4,148,401 | 114,897,886 | 5 |
 
 The first run finished five batches of 5,000 seeds, and was stopped after 3,615 of the sixth.
 
@@ -24,6 +25,9 @@ No seed wrongly allowed a packet or lost a change.
 | 62031565 | Two hosts were written off, though no witness seemed to know their fences. | It is a gap in the checker, which cannot open what a host sends under a revoked key. | Nothing, so a like seed will fail again. |
 | 62044932 | A controller showed results that were not the log's. | Two voters of three misread one command alike, which the design does not claim to survive. | Nothing, so a like seed will fail again. |
 | 62056812 | A controller would have called a change from before a restore enforced, one advance early. | It is a gap in the simulation. That controller still showed a state from before the restore, which [none can in the product](#the-misread-restore). | Nothing, so a like seed will fail again. |
+| 63004097 | A slow host, whose pulls were slow too, shed a tenant that had not been behind for a second. | It was not traced, so it may be the product or the checker. | It is a lead in the known issues. |
+| 63024761, 63025015, 63026324 | As 62056812. | The same gap. A trial build showed that each controller's state was from before the restore. | Nothing. |
+| 63031095 | As 62044932, and the faults then never ended. | Two voters of three again misread the same command. | Nothing. |
 
 ## The misread restore
 
