@@ -126,8 +126,12 @@ func (r *Replica) Renew(now time.Time, leader Peer, term uint64) (out Renewals) 
 // openRequests returns each asker's newest, and passes their acknowledgements to the lanes.
 func (r *Replica) openRequests(now time.Time, e *edition) (requests []request) {
 	g, pings := &r.renewer, 0
+	arrivals := g.arrivals.take()
+	if e.epoch == 0 { // The cluster has not begun, or its upgrade is unfinished.
+		return nil
+	}
 	clear(g.newest)
-	for _, d := range g.arrivals.take() {
+	for _, d := range arrivals {
 		if wire.KindOf(d.data) == wire.KindPing {
 			if pings++; pings <= e.hosts.Len()+updatesAtOnce { // anyone can send one
 				requests = append(requests, request{came: now, from: d.from})
@@ -146,7 +150,7 @@ func (r *Replica) openRequests(now time.Time, e *edition) (requests []request) {
 			requests[i] = q
 		}
 	}
-	if e.epoch == 0 || len(requests) == 0 {
+	if len(requests) == 0 {
 		return nil
 	}
 	g.sentAt = now
