@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -26,13 +25,13 @@ type submissions struct {
 	current atomic.Bool
 	// version is the replica's.
 	version atomic.Uint64
-	// outdated says that the log has yet to be raised to this release's revision.
+	// outdated says that the log has yet to be raised to this release's revision. One that has not begun is raised by its Genesis.
 	outdated atomic.Bool
 }
 
 func (s *submissions) date(st *store.View) {
 	s.version.Store(uint64(st.Ledger().Version()))
-	s.outdated.Store(st.Ledger().Revision() != revision.Current)
+	s.outdated.Store(st.Ledger().Epoch() != 0 && !st.Ledger().Serves())
 }
 
 type submission struct {
