@@ -56,8 +56,8 @@ func rigIn(t *testing.T, dir string, names ...string) oldRig {
 }
 
 // loneController is the recorded one of a release.
-func loneController(t *testing.T, release string) oldRig {
-	return rigIn(t, bridgetest.Unpack(t, release), "ctl")
+func loneController(t *testing.T, archive string) oldRig {
+	return rigIn(t, bridgetest.Unpack(t, archive), "ctl")
 }
 
 // clusterOf050 runs that release until it has three voters, a controller without a vote, and the tenant.
@@ -149,11 +149,11 @@ func (r oldRig) expectWhole(controllers ...*local.Process) {
 func (r oldRig) expectUpgraded(controllers ...*local.Process) {
 	r.Helper()
 	r.expectWhole(controllers...)
-	if trail := r.run("--endpoint", r.apiOf(controllers[0]), "audit"); strings.Count(trail, "upgrade to release 0.6.0") != 1 {
+	if trail := r.run("--endpoint", r.apiOf(controllers[0]), "audit"); strings.Count(trail, "upgrade to release 0.7.0") != 1 {
 		r.Errorf("the operators' trail is:\n%s", trail)
 	}
 	for _, c := range controllers {
-		r.eventually(c.Name+" deletes its old log", func() bool { return !has(c, "data/before-0.6") && !has(c, "data/handover") })
+		r.eventually(c.Name+" deletes its old log", func() bool { return !has(c, "data/before-0.7") && !has(c, "data/handover") })
 	}
 }
 

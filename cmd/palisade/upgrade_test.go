@@ -138,7 +138,7 @@ func TestAnUpgradeOfThreeVoters(t *testing.T) {
 		r.killAt(c, ".", "applied", unix.IN_DELETE)
 		r.awaitLog(a, `"msg":"started"`)
 		r.awaitLog(b, `"msg":"started"`)
-		if !has(a, "data/before-0.6/log") {
+		if !has(a, "data/before-0.7/log") {
 			r.Error("an old log is gone before every voter has the new one")
 		}
 		r.startAll(c)

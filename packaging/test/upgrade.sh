@@ -180,7 +180,7 @@ await grep "speaks protocol" "$MACHINES/ctl-1/home/palisade-controller.log"
 follow upgrade "Restart the controllers"
 for n in 1 2 3; do
 	await grep -F '"msg":"imported the state' "$MACHINES/ctl-$n/home/palisade-controller.log"
-	await test ! -e "$MACHINES/ctl-$n/lib/controller/data/before-0.6"
+	await test ! -e "$MACHINES/ctl-$n/lib/controller/data/before-0.7"
 done
 stored >stored.after
 expect "stored fields, of $(wc -l <stored.before), that are lost or changed" "$(comm -23 stored.before stored.after)" ""

@@ -20,7 +20,7 @@ import (
 
 const (
 	// protocolVersion also changes when commands come to mean something else, so that such releases never share a log.
-	protocolVersion = 5
+	protocolVersion = 6
 	maxFrame        = 64 << 20
 	// The accepting end writes a byte every keepaliveGap, and the dialling end hangs up after patience without one.
 	// TCP alone would back off for a long time after a partition heals.

@@ -23,8 +23,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
-// storeFormat 1 is that of the releases before 0.6, whose commands only the bridge applies.
-const storeFormat = 2
+// storeFormat 1 is that of the releases before 0.6, and 2 that of 0.6. Only their bridges apply their commands.
+const storeFormat = 3
 
 // Two segments are always allocated, so the default of 64 MB would make an empty data folder 128 MB.
 func init() { wal.SegmentSizeBytes = 16 << 20 }

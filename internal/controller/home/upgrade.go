@@ -30,9 +30,9 @@ import (
 
 const (
 	// logFormat is in the settings of each folder that this release has made or upgraded.
-	logFormat = 2
+	logFormat = 3
 	// olderData is within the data folder, which may be a disk of its own.
-	olderData = "before-0.6"
+	olderData = "before-0.7"
 )
 
 func (c *Controller) handoverFile() string { return filepath.Join(c.DataDir(), handover.FileName) }
@@ -41,7 +41,7 @@ func (c *Controller) olderDir() string { return filepath.Join(c.DataDir(), older
 
 // Upgrade makes the folder one of this release, unless it is. It waits for every other voter, and comes before the log or the history is opened.
 func (c *Controller) Upgrade(ctx context.Context, log *slog.Logger) error {
-	if c.LogFormat != 0 {
+	if c.LogFormat == logFormat {
 		return c.finishUpgrade(nil)
 	}
 	log.Info("the folder is of an earlier release, so the bridge hands it over; every voter must be restarted for that")

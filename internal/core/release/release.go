@@ -2,4 +2,4 @@
 package release
 
 // Number is the release that CHANGELOG.md names first.
-const Number = "0.6.0"
+const Number = "0.7.0"

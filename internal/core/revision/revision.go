@@ -15,11 +15,12 @@ type Number uint8
 
 // Each revision is named after the release that began it.
 const (
-	// Release050 is that of every state that the bridge hands over.
+	// Release050 is that of every state from before 0.6, once it has been imported.
 	Release050 Number = 3
 	Release060 Number = 4
+	Release070 Number = 5
 
-	Current = Release060
+	Current = Release070
 )
 
 // UnmarshalCBOR refuses a later release's number, because the commands that follow would be misread.

@@ -25,7 +25,7 @@ type Kind byte
 
 // The kinds of datagram. Those from KindVia to KindPing are not sealed: they carry sealed ones, or nothing.
 const (
-	KindUpdate   Kind = 0x50 + iota // replica to host
+	KindUpdate   Kind = 0x70 + iota // replica to host
 	KindAck                         // host to replica
 	KindBundle                      // replica to relay
 	KindAsk                         // host to witness

@@ -16,8 +16,8 @@ import (
 
 // A logged command is its heading, its At and Steady, and then the rest, packed. An empty list or map comes back as nil, unless a pointer leads to it.
 
-// heading begins each command. Formats 1 to 3 are those of earlier releases. The layout keeps a build with other fields from misreading it.
-var heading = binary.LittleEndian.AppendUint32([]byte{4}, PackedLayout)
+// heading begins each command. Formats 1 to 4 are those of earlier releases. The layout keeps a build with other fields from misreading it.
+var heading = binary.LittleEndian.AppendUint32([]byte{5}, PackedLayout)
 
 // Encode returns the command as it is logged.
 func (c *Command) Encode() []byte {

@@ -5,29 +5,48 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-// The importer converts an earlier release's records. The steps that need the time, randomness or the live rules are here.
-// They run once: in the first command that follows the import, or in the restore of an earlier release's backup.
+// An earlier release's records are converted here if that needs the time, randomness or the live rules.
+// Each step runs once: in the first command that follows the import, or in the restore of an earlier release's backup.
 
 // raise brings the state to a revision, unless it is there already, and reports whether it has done so.
 func (w *write) raise(to revision.Number) bool {
-	if w.Ledger().Revision() >= to {
+	from := w.Ledger().Revision()
+	if from >= to {
 		return false
 	}
 	w.Ledger().Revise(to)
 	w.followLeases()
+	if from < revision.Release060 {
+		w.raiseTo060()
+	}
+	if from < revision.Release070 {
+		w.raiseTo070()
+	}
+	return true
+}
+
+// raiseTo060 has the steps for a state of 0.5 or earlier. They would harm a later one.
+func (w *write) raiseTo060() {
 	w.EncryptOldSnapshots()
 	w.askForZones()
 	w.Ledger().ReplaceSecret()
-	return true
+}
+
+// raiseTo070 has the steps for a state of 0.6 or earlier.
+func (w *write) raiseTo070() {
 }
 
 // upgrade is raise for a cluster that is running, whose trail then shows the step.
 func (w *write) upgrade(to revision.Number) {
-	if w.raise(to) {
-		w.noteEarlierSwitches()
-		w.result.Upgraded = true
-		w.record(id.Fleet, "finish the controllers' upgrade to release 0.6.0")
+	from := w.Ledger().Revision()
+	if !w.raise(to) {
+		return
 	}
+	if from < revision.Release060 {
+		w.noteEarlierSwitches()
+	}
+	w.result.Upgraded = true
+	w.record(id.Fleet, "finish the controllers' upgrade to release 0.7.0")
 }
 
 // followLeases notes that the upgrade has ended every host's session.
