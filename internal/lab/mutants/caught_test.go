@@ -23,7 +23,7 @@ func optIn(t *testing.T) {
 func TestCaughtBySimulation(t *testing.T) {
 	optIn(t)
 	const seek = "./internal/lab/mutants/seek"
-	sound := filepath.Join(compile(t, seek), "seek")
+	sound := filepath.Join(compile(t, "", seek), "seek")
 	each(t, func(m Mutant) bool { return m.Sim != "" }, func(t *testing.T, m Mutant, overlay string) {
 		found, err := run(t, filepath.Join(compile(t, overlay, seek), "seek"), "-promise", m.Sim)
 		if err != nil {
@@ -39,7 +39,7 @@ func TestCaughtBySimulation(t *testing.T) {
 
 func TestCaughtByTests(t *testing.T) {
 	optIn(t)
-	sound := newVariant(t)
+	sound := newVariant(t, "")
 	each(t, func(m Mutant) bool { return len(m.Tests) > 0 }, func(t *testing.T, m Mutant, overlay string) {
 		broken := newVariant(t, overlay)
 		for _, test := range m.Tests {
@@ -64,7 +64,7 @@ func TestCaughtOnACluster(t *testing.T) {
 	})
 	t.Run("no mutant", func(t *testing.T) {
 		t.Parallel()
-		sound := compile(t, "./cmd/...")
+		sound := compile(t, "", "./cmd/...")
 		conclusive.Run(t, func(t *testing.T) {
 			switch broken, summary, err := bench(t, sound); {
 			case err != nil && len(broken) == 0 && strings.Contains(summary, "INCONCLUSIVE"):
