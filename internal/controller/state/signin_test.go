@@ -49,6 +49,11 @@ func TestAnIDTokenSignsInOnceThroughLoadsAndRestores(t *testing.T) {
 	run(signIn("third", 0))
 	equal(t, "ID tokens that are remembered", len(s.AllSpentIdentities()), 1)
 
+	equal(t, "one works that a date which is ahead makes old", works(signIn("misdated", 30*time.Minute)), true)
+	now = now.Add(29 * time.Minute)
+	run(signIn("another", 0))
+	equal(t, "it works again by the mended date", works(signIn("misdated", 29*time.Minute)), false)
+
 	run(apply.Command{Restore: &apply.Restore{Epoch: 2}})
 	now = now.Add(time.Minute)
 	// Its provider's clock may be five minutes ahead, so it may have been traded just before the restore.

@@ -44,7 +44,7 @@ func (s routes) verify(ctx context.Context, known *oidc.Provider, rule *model.To
 	_ = token.Claims(&payload) // Verify has decoded it.
 	decoder := json.NewDecoder(bytes.NewReader(payload))
 	decoder.UseNumber()
-	if err := cmp.Or(decoder.Decode(&said), said.checkValidity(token, rule.SignIn.ClientID, now), said.satisfy(rule)); err != nil {
+	if err := cmp.Or(decoder.Decode(&said), said.checkKind(headerOf(raw), rule.SignIn), said.checkValidity(token, now), said.satisfy(rule)); err != nil {
 		return nil, err
 	}
 	return &apply.SignIn{
@@ -56,13 +56,22 @@ func (s routes) verify(ctx context.Context, known *oidc.Provider, rule *model.To
 // claims are those of an ID token.
 type claims map[string]any
 
-// values gives each element of a list. A name with dots that is no claim's own leads into objects.
-func (c claims) values(name string) (texts []string) {
-	value, found := c[name]
-	if outer, inner, nested := strings.Cut(name, "."); !found && nested {
-		object, _ := c[outer].(map[string]any)
-		return claims(object).values(inner)
+// find takes a name that is no claim's own into objects. Their names may have dots too, and the longest counts.
+func (c claims) find(name string) any {
+	if value, found := c[name]; found {
+		return value
 	}
+	for dot := strings.LastIndex(name, "."); dot >= 0; dot = strings.LastIndex(name[:dot], ".") {
+		if object, isObject := c[name[:dot]].(map[string]any); isObject {
+			return claims(object).find(name[dot+1:])
+		}
+	}
+	return nil
+}
+
+// values gives each element of a list.
+func (c claims) values(name string) (texts []string) {
+	value := c.find(name)
 	list, isList := value.([]any)
 	if !isList {
 		list = []any{value}

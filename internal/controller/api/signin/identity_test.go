@@ -26,11 +26,11 @@ func TestAStarStandsForAnyTextAndNothingElseIsSpecial(t *testing.T) {
 func TestClaimsAreReadInEachFormThatProvidersGiveThem(t *testing.T) {
 	var said claims
 	decoder := json.NewDecoder(strings.NewReader(`{"sub": "` + strings.Repeat("x", 70) + `", "id": 12345678901234567890, "on": true, "none": null,
-		"realm": {"roles": ["a", {"b": 1}, "c"]}, "https://acme.com/team": "t", "email": "a@acme.com"}`))
+		"realm": {"roles": ["a", {"b": 1}, "c"]}, "https://acme.com/team": "t", "kubernetes.io": {"pod.v1": {"name": "p"}}, "email": "a@acme.com"}`))
 	if decoder.UseNumber(); decoder.Decode(&said) != nil {
 		t.Fatal("no JSON")
 	}
-	for name, want := range map[string]string{"id": "12345678901234567890", "on": "true", "none": "", "realm.roles": "a c", "realm": "", "https://acme.com/team": "t", "on.x": ""} {
+	for name, want := range map[string]string{"id": "12345678901234567890", "on": "true", "none": "", "realm.roles": "a c", "realm": "", "https://acme.com/team": "t", "on.x": "", "kubernetes.io.pod.v1.name": "p"} {
 		if got := said.values(name); !slices.Equal(got, strings.Fields(want)) {
 			t.Errorf("%s is %q, want %q", name, got, want)
 		}

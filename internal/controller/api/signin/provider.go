@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -131,8 +132,13 @@ func (s routes) unreached(rule *model.Token, cause error) error {
 func oauthConfig(known *oidc.Provider, rule *model.SignInRule) *oauth2.Config {
 	config := &oauth2.Config{ClientID: rule.ClientID, ClientSecret: rule.ClientSecret, Endpoint: known.Endpoint()}
 	config.Scopes = append([]string{oidc.ScopeOpenID, "email", "profile"}, rule.Scopes...)
-	// Left to itself, the library sends a refused code a second time. This is what the standard has every provider take.
-	if config.Endpoint.AuthStyle = oauth2.AuthStyleInHeader; rule.ClientSecret == "" {
+	var offers struct {
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	_ = known.Claims(&offers) // A provider that lists none takes the header.
+	onlyInBody := slices.Contains(offers.Methods, "client_secret_post") && !slices.Contains(offers.Methods, "client_secret_basic")
+	// Left to itself, the library sends a refused code a second time.
+	if config.Endpoint.AuthStyle = oauth2.AuthStyleInHeader; rule.ClientSecret == "" || onlyInBody {
 		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
 	}
 	return config

@@ -7,12 +7,17 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/oauth2"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 )
 
 // flaky is a provider that only describes itself, and only while it is up.
 type flaky struct {
 	up    bool
 	calls int
+	more  string // members of the description
 }
 
 func (f *flaky) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -20,7 +25,7 @@ func (f *flaky) RoundTrip(r *http.Request) (*http.Response, error) {
 	if f.calls++; !f.up {
 		answer.WriteHeader(http.StatusBadGateway)
 	}
-	fmt.Fprintf(answer, `{"issuer": "https://%s"}`, r.URL.Host)
+	fmt.Fprintf(answer, `{"issuer": "https://%s"%s}`, r.URL.Host, f.more)
 	return answer.Result(), nil
 }
 
@@ -42,4 +47,19 @@ func TestADescriptionOutlastsFailedRefreshesButNeverItsFiveMinutes(t *testing.T)
 			}
 		}
 	})
+}
+
+func TestAClientsSecretGoesWhereTheProviderTakesIt(t *testing.T) {
+	for offered, want := range map[string]oauth2.AuthStyle{
+		`null`: oauth2.AuthStyleInHeader, `["client_secret_post", "client_secret_basic"]`: oauth2.AuthStyleInHeader, `["client_secret_post"]`: oauth2.AuthStyleInParams,
+	} {
+		p := &provider{issuer: "https://id.example", http: &http.Client{Transport: &flaky{up: true, more: `, "token_endpoint_auth_methods_supported": ` + offered}}}
+		known, err := p.describe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := oauthConfig(known, &model.SignInRule{ClientSecret: "s"}).Endpoint.AuthStyle; got != want {
+			t.Errorf("for %s the style is %v, want %v", offered, got, want)
+		}
+	}
 }

@@ -59,7 +59,8 @@ func (w *write) signIn(c *SignIn) *model.Error {
 	}
 	t := w.mintToken(model.Token{Name: c.Name, Role: rule.Role, Tenant: rule.Tenant, Hash: c.Hash, Expires: rule.Caps(w.at.Add(rule.SignIn.Life)), Maker: rule.ID, Parent: rule.ID, Scope: rule.Scope})
 	w.ForgetSpentIdentities(w.at, forgottenAtOnce)
-	w.StoreSpentIdentity(&model.SpentIdentity{Sum: c.Identity, Until: w.at.Add(c.Left + spentMargin), For: t.ID})
+	// The date by which it was checked may be ahead, and be mended later. So it is remembered for its whole life, whatever seemed to be left.
+	w.StoreSpentIdentity(&model.SpentIdentity{Sum: c.Identity, Until: w.at.Add(c.Age + c.Left + model.IdentityLead + spentMargin), For: t.ID})
 	w.record(t.Tenant, fmt.Sprintf("sign in with %s, as the subject %q of %s", t, c.Subject, rule.SignIn.Issuer))
 	return nil
 }
