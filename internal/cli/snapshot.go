@@ -85,6 +85,11 @@ func repositoryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if foreign, err := IsForeign(args[0], func(old []byte) bool { return strings.TrimSpace(string(old)) == found.Key }); foreign {
+			return fmt.Errorf("%s holds something else, and may be the only key to another cluster's snapshots: choose another file", args[0])
+		} else if err != nil {
+			return err
+		}
 		return WriteWhole(s.Command, args[0], func(file io.Writer) error {
 			_, err := fmt.Fprintln(file, found.Key)
 			return err

@@ -12,6 +12,7 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
+	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -53,16 +54,19 @@ func (f recipientFlag) parse() (all []age.Recipient, err error) {
 		}
 		all = append(all, some...)
 	}
-	if _, err := backup.Encrypt(nil, all...); err != nil { // Not all kinds of key can be mixed.
+	if _, err := backup.Encrypt(nil, "any", all...); err != nil { // Not all kinds of key can be mixed.
 		return nil, fmt.Errorf("--recipient: %w", err)
 	}
 	return all, nil
 }
 
 // writeBackup returns the file's size, and a sentence on who can read it.
-func writeBackup(path string, archive []byte, recipients []age.Recipient) (size int, secrecy string, err error) {
-	file, err := backup.Encrypt(archive, recipients...)
+func writeBackup(cmd *cobra.Command, path string, archive []byte, owner backup.Owner, recipients []age.Recipient) (size int, secrecy string, err error) {
+	file, err := backup.Encrypt(archive, owner, recipients...)
 	if err != nil {
+		return 0, "", err
+	}
+	if err := cli.SetAsideForeign(cmd, path, owner.Owns); err != nil {
 		return 0, "", err
 	}
 	secrecy = "It is encrypted, and only `--identity` with a recipient's private key opens it."

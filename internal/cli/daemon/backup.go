@@ -24,11 +24,11 @@ func backupCommand() *cobra.Command {
 		if err := s.Client.Backup(s.Context(), &file); err != nil {
 			return err
 		}
-		_, contents, err := inspect(s.Context(), file.Bytes())
+		b, contents, err := inspect(s.Context(), file.Bytes())
 		if err != nil {
 			return err
 		}
-		size, secrecy, err := writeBackup(args[0], file.Bytes(), recipients)
+		size, secrecy, err := writeBackup(s.Command, args[0], file.Bytes(), backup.OwnerOf(b.Authority), recipients)
 		if err != nil {
 			return err
 		}

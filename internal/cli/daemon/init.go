@@ -3,7 +3,6 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,15 +25,8 @@ func (f *foundingFlags) found(cmd *cobra.Command, create func(home.Founder, func
 	}
 	path := cli.ConfigPath(cmd)
 	err = create(home.Founder{Dir: f.dir, ControllerSpec: spec}, func(operator access.Access) error {
-		// An earlier cluster's file is set aside, never overwritten: its token may exist nowhere else.
-		aside := path + time.Now().Format(".20060102-150405.000")
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
-			if err := os.Rename(path, aside); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Moved the old %s to %s.\n", path, aside)
-		} else if err == nil {
-			return fmt.Errorf("--config: %s is not an ordinary file", path)
+		if err := cli.SetAsideForeign(cmd, path, func([]byte) bool { return false }); err != nil {
+			return err
 		}
 		return operator.Save(path)
 	})

@@ -79,7 +79,7 @@ func salvageCommand() *cobra.Command {
 		case held > committed:
 			return fmt.Errorf("%s holds version %d and may be newer, since this controller knows only %d to be committed: salvage to another file", path, held, committed)
 		}
-		_, secrecy, err := writeBackup(path, file.Bytes(), recipients)
+		_, secrecy, err := writeBackup(cmd, path, file.Bytes(), backup.OwnerOf(b.Authority), recipients)
 		if err != nil {
 			return err
 		}

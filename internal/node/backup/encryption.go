@@ -14,10 +14,11 @@ import (
 var ErrEncrypted = errors.New("it is encrypted, so name the file that has its age key with --identity")
 
 // Encrypt returns an archive as a file of age, which any one of the recipients opens. With none, it returns the archive.
-func Encrypt(archive []byte, recipients ...age.Recipient) ([]byte, error) {
+func Encrypt(archive []byte, owner Owner, recipients ...age.Recipient) ([]byte, error) {
 	if len(recipients) == 0 {
 		return archive, nil
 	}
+	recipients = append([]age.Recipient{ownedRecipient{recipients[0], owner}}, recipients[1:]...)
 	encrypted, err := age.EncryptReader(bytes.NewReader(archive), recipients...)
 	if err != nil {
 		return nil, err
