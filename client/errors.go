@@ -12,6 +12,7 @@ type Code string
 const (
 	CodeMalformed       Code = "malformed"              // 400: the request cannot be parsed
 	CodeUnauthorized    Code = "unauthorized"           // 401: no token, or an unknown, expired or revoked one
+	CodeTokenSuspended  Code = "token_suspended"        // 401: the token does nothing now, but the operator may resume it
 	CodeForbidden       Code = "forbidden"              // 403: the route or field is the operator's
 	CodeSuspended       Code = "tenant_suspended"       // 403: the operator has suspended the tenant
 	CodeNotFound        Code = "not_found"              // 404: missing, or another tenant's
@@ -44,7 +45,7 @@ const (
 // and so to every attempt. The others say only that one attempt got no verdict.
 func (c Code) Settles() bool {
 	switch c {
-	case CodeUnauthorized, CodeUntrusted, CodeOutdated, CodeOverloaded, CodeInternal, CodeUnavailable:
+	case CodeUnauthorized, CodeTokenSuspended, CodeUntrusted, CodeOutdated, CodeOverloaded, CodeInternal, CodeUnavailable:
 		return false
 	}
 	return true

@@ -45,6 +45,7 @@ type Token struct {
 	Guardian     TokenID     `json:"guardian,omitempty" doc:"The token that stands in for a parent that is gone or not known. Revoking it does what revoking the parent would."`
 	Independent  bool        `json:"independent,omitempty"`
 	Suspended    bool        `json:"suspended,omitempty" doc:"It may have been revoked, and does nothing until the operator resumes it."`
+	ShutOut      bool        `json:"shut_out,omitempty" doc:"It is suspended because a token that may have made it was revoked. Resume it only if you know it to be honest."`
 	MakerUnknown bool        `json:"maker_unknown,omitempty" doc:"An old release did not record its parent. It is suspended if a token that may have made it is revoked."`
 	ReadOnly     bool        `json:"read_only,omitempty"`
 	Groups       []GroupID   `json:"groups,omitempty" doc:"It can change only these, and the VMs that are in no others."`

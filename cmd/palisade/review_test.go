@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
 func TestARestoreReopensNothingUntilItIsReviewed(t *testing.T) {
@@ -18,6 +19,11 @@ func TestARestoreReopensNothingUntilItIsReviewed(t *testing.T) {
 
 	r.killAndRestore(r.path("backup"))
 	r.refused("suspended", "", leaked...)
+	signedIn, err := access.Load(leaked[1])
+	r.ok(err)
+	signedIn.SignIn = "rule"
+	r.ok(signedIn.Save(r.path("signed-in.json")))
+	r.refused("only the operator can revoke it", "", "--config", r.path("signed-in.json"), "logout")
 	r.refused("tenants (1), hosts (3)", "", "status")
 	if listed := r.run("review", "list"); !strings.Contains(listed, "leaked") || !strings.Contains(listed, "acme") || !strings.Contains(listed, "host-3") {
 		t.Errorf("the review lists:\n%s", listed)

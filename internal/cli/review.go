@@ -75,6 +75,9 @@ func reviewList() *cobra.Command {
 				if u.Suspended {
 					why = append(why, "suspended")
 				}
+				if token.ShutOut {
+					why = append(why, "shut-out")
+				}
 				if token.MakerUnknown {
 					why = append(why, "maker-unknown")
 				}
@@ -103,9 +106,13 @@ func reviewResume() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ids := make([]string, len(chosen))
-		for i, u := range chosen {
-			ids[i] = u.ID
+		ids := []string{}
+		for _, u := range chosen {
+			if all && u.Token != nil && u.Token.ShutOut {
+				fmt.Fprintf(s.ErrOrStderr(), "%s stays suspended, since a revoked token may have made it: revoke it, or resume it by name\n", Harmless(strings.TrimSpace(u.ID+" "+u.Name)))
+				continue
+			}
+			ids = append(ids, u.ID)
 		}
 		if err := s.Client.Resume(s.Context(), kind, ids...); err != nil {
 			return err
@@ -119,7 +126,7 @@ func reviewResume() *cobra.Command {
 	})
 	cmd.Aliases, cmd.Annotations[takesTenant] = []string{"keep"}, "yes"
 	cmd.Example = "  palisade review resume tenant acme\n  palisade review resume tokens --all --tenant acme\n  palisade review resume hosts --all"
-	cmd.Flags().BoolVar(&all, "all", false, "all of that kind that `palisade review list` shows")
+	cmd.Flags().BoolVar(&all, "all", false, "all of that kind that `palisade review list` shows, but for tokens that are shut out")
 	return cmd
 }
 

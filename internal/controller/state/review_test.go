@@ -130,3 +130,34 @@ func TestATokenWithNoRecordedMakerDoesNotOutliveOneThatMayHaveMadeIt(t *testing.
 	equal(t, "the tokens that work", strings.Join(working, " "), "operator older kept neighbour")
 	equal(t, "named in the answer", len(r.Suspended), 2)
 }
+
+func (f *fixture) shutOutTokens() string {
+	var names []string
+	for _, name := range []string{"honest", "leaked", "thief", "its-child", "plain"} {
+		if token := f.TokenWithHash(model.HashToken(name)); token != nil && token.ShutOut {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, " ")
+}
+
+func TestARestoreDoesNotHideWhichTokensARevocationShutsOut(t *testing.T) {
+	for _, inReview := range []bool{false, true} {
+		f := newFixture(t, 0, "10.0.0.0/24")
+		honest, leaked := f.importedToken("honest", f.tenant), f.importedToken("leaked", f.tenant)
+		thief := f.importedToken("thief", f.tenant)
+		f.child(thief, "its-child", 0)
+		f.child(f.operator, "plain", 0)
+		if inReview {
+			f.restoreClosed()
+		}
+		r := f.must(apply.Command{RevokeToken: &apply.RevokeToken{Token: leaked, Children: model.RevokeChildren}})
+		equal(t, "named in the answer", len(r.Suspended), 2)
+		f.restoreClosed()
+		equal(t, "the tokens that are shut out", f.shutOutTokens(), "thief its-child")
+
+		f.must(apply.Command{Resume: &apply.Resume{Tokens: []model.TokenID{honest, thief}}})
+		equal(t, "those after the operator has named one", f.shutOutTokens(), "its-child")
+		equal(t, "the makers that are unknown", fmt.Sprint(f.Token(honest).MakerUnknown, f.Token(thief).MakerUnknown), "true false")
+	}
+}

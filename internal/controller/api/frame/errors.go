@@ -18,6 +18,7 @@ import (
 var statuses = map[client.Code]int{
 	client.CodeMalformed:       http.StatusBadRequest,
 	client.CodeUnauthorized:    http.StatusUnauthorized,
+	client.CodeTokenSuspended:  http.StatusUnauthorized,
 	client.CodeForbidden:       http.StatusForbidden,
 	client.CodeSuspended:       http.StatusForbidden,
 	client.CodeNotFound:        http.StatusNotFound,

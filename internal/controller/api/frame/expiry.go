@@ -22,10 +22,10 @@ func (c *Caller) makeRefusalFinal(err error) error {
 	case token == nil, c.VMsTenant() != 0 && c.VMsTenant() != token.Tenant:
 		return err
 	case token.Expired(s.Now()):
+	case token.Suspended:
+		return Fail(client.CodeTokenSuspended, "", "the token %s is suspended, since it may have been revoked: only the operator can revoke it, or resume it with `palisade review resume`", token.ID)
 	case token.Hash != c.Hash: // A link or a session has ended, and not its token.
 		return err
-	case token.Suspended:
-		return Fail(client.CodeUnauthorized, "", "the token is suspended, since it may have been revoked: the operator can resume it with `palisade review resume`")
 	case token.Expires == 0, token.Role.Joins() && token.Uses == 0:
 		return err
 	}

@@ -17,7 +17,7 @@ const UnlimitedUses = math.MaxInt32
 // Token leaves out every secret.
 func Token(st *store.View, t *model.Token) client.Token {
 	out := client.Token{ID: TokenID(t.ID), Name: t.Name, Role: frame.Roles[t.Role], ReadOnly: t.ReadOnly}
-	out.Independent, out.Suspended, out.MakerUnknown = t.Independent, t.Suspended, t.MakerUnknown
+	out.Independent, out.Suspended, out.ShutOut, out.MakerUnknown = t.Independent, t.Suspended, t.ShutOut, t.MakerUnknown
 	if t.Maker != 0 {
 		out.Parent = TokenID(t.Maker)
 	}

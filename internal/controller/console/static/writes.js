@@ -80,7 +80,7 @@ async function attempt(write) {
     if (code === "outdated" && inDoubt) return { stage: "unknown" };
     if (code === "outdated") return { date: recentVersion() };
     // An overloaded controller, or one that refuses the token, says nothing of an earlier attempt.
-    const noAnswer = !code || status >= 500 || (inDoubt && ["overloaded", "unauthorized"].includes(code));
+    const noAnswer = !code || status >= 500 || (inDoubt && ["overloaded", "unauthorized", "token_suspended"].includes(code));
     return { stage: noAnswer ? "doubt" : "refused", problem };
   }
 }

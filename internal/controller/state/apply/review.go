@@ -118,8 +118,8 @@ func (w *write) resume(c *Resume) *model.Error {
 	for _, key := range c.Tokens {
 		if t := w.TokenToReview(key); t != nil {
 			// A restore suspends every token, so to resume one says nothing of who made it.
-			stillUnknown := t.MakerUnknown && t.Suspended && w.Ledger().RestoredAt() != 0
-			w.MarkToken(t, func(t *model.Token) { t.Suspended, t.MakerUnknown = false, stillUnknown })
+			stillUnknown := t.MakerUnknown && t.Suspended && !t.ShutOut
+			w.MarkToken(t, func(t *model.Token) { t.Suspended, t.ShutOut, t.MakerUnknown = false, false, stillUnknown })
 			kept = append(kept, t)
 		}
 	}
@@ -164,12 +164,31 @@ func (w *write) suspendPossibleChildren(gone []*model.Token) {
 			continue
 		}
 		for _, t := range w.WithDescendants(w.Token(t.ID)) {
-			if t.ID != w.actor.ID && !t.Suspended {
-				w.MarkToken(t, func(t *model.Token) { t.Suspended = true })
+			if t.ID != w.actor.ID && !t.ShutOut {
+				w.MarkToken(t, shutOut)
 				suspended = append(suspended, t)
 				w.result.Suspended = append(w.result.Suspended, model.Revoked{ID: t.ID, Name: t.Name})
 			}
 		}
 	}
 	w.recordTokens("suspend, since a revoked token may have made it, ", suspended)
+}
+
+func shutOut(t *model.Token) { t.Suspended, t.ShutOut = true, true }
+
+// markShutOut is for a state of a release before 0.7, which did not record why a token is suspended.
+// While a restore's review goes on, a token is taken for shut out if it or an ancestor has no known maker. Otherwise each that is suspended is.
+func (w *write) markShutOut() {
+	left := w.Unreviewed()
+	inReview := w.Ledger().Restoring() || left.Tenants+left.Hosts+left.Networks > 0
+	for _, t := range w.TokensToReview() {
+		if inReview && !t.MakerUnknown {
+			continue
+		}
+		for _, t := range w.WithDescendants(w.Token(t.ID)) {
+			if t.Suspended {
+				w.MarkToken(t, shutOut)
+			}
+		}
+	}
 }

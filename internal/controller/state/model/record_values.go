@@ -140,6 +140,7 @@ func (t *Token) Values(cal Calendar) Values {
 	t.SignIn.AddValues(out)
 	out.Flag("independent", t.Independent)
 	out.Flag("suspended", t.Suspended)
+	out.Flag("shut_out", t.ShutOut)
 	out.Flag("maker_unknown", t.MakerUnknown)
 	out.date("expires", cal.Until(t.Expires))
 	if t.Uses < manyUses {

@@ -41,6 +41,8 @@ type Token struct {
 	Independent bool `cbor:"11,keyasint,omitempty"`
 	// Suspended says that it may have been revoked, and does nothing until the operator resumes it.
 	Suspended bool `cbor:"12,keyasint,omitempty"`
+	// ShutOut says that it is Suspended because a token that may have made it was revoked, and not merely by a restore.
+	ShutOut bool `cbor:"1182,keyasint,omitempty"`
 	// MakerUnknown says that an old release recorded no Parent, and that the operator has yet to keep the token.
 	MakerUnknown bool `cbor:"13,keyasint,omitempty"`
 	// Sessions are in the order in which their links were made.
