@@ -14,7 +14,7 @@ const (
 	routesOfAnyTask = `GET /v1/whoami, DELETE /v1/tokens/{token}, POST /v1/sign-in-links, POST /v1/session, DELETE /v1/session, GET /openapi.json, GET /v1/time,
 		GET /v1/search, GET /v1/images, GET /v1/pools, GET /v1/zones, GET T, GET T/enforcement, GET T/spread-groups,
 		POST T/changes, POST T/changes/check, POST T/changes/preview, GET T/changes/{version},
-		GET T/vms, GET T/vms/{vm}, GET T/disks, GET T/snapshots, GET T/snapshots/{snapshot}, GET T/floating-addresses, GET T/floating-addresses/{address},
+		GET T/vms, GET T/vms/{vm}, GET T/snapshots, GET T/snapshots/{snapshot}, GET T/floating-addresses, GET T/floating-addresses/{address},
 		GET T/groups, GET T/groups/{group}, GET T/groups/{group}/members, GET T/address-lists, GET T/address-lists/{list}, GET T/blocks, GET T/policy,`
 	routesOfAttaching = "PUT T/floating-addresses/{address}/vm/{vm}, DELETE T/floating-addresses/{address}/vm,"
 	routesOfPower     = "POST T/vms/{vm}/start, POST T/vms/{vm}/stop, POST T/vms/{vm}/reboot,"
@@ -57,6 +57,16 @@ func TestATaskOpensItsRoutesAndNoOthers(t *testing.T) {
 			if slices.Contains(open, route) != slices.Contains(want, route) {
 				t.Errorf("the task %s opens %s: %v", task, route, slices.Contains(open, route))
 			}
+		}
+	}
+}
+
+func TestATokenLimitedToTasksIsToldNothingOfThePast(t *testing.T) {
+	c, acme := withVM(t)
+	token := must(acme.Client.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Allow: []client.Task{client.TaskPolicy}}))
+	for at, want := range map[string]int{"": http.StatusOK, "1": http.StatusForbidden} {
+		if got := send(t, c, token.Secret, "GET /v1/tenants/self/explain?from=a&to=203.0.113.1&traffic=tcp/80&at="+at, ""); got.status != want {
+			t.Errorf("explain at %q gets %d, want %d", at, got.status, want)
 		}
 	}
 }

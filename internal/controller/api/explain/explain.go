@@ -46,6 +46,9 @@ func (s routes) explain(ctx context.Context, in *struct {
 	}
 	q := question{tenant: frame.CallerOf(ctx).Tenant, proto: proto, port: port, traffic: fold.Text(in.Traffic)}
 	if in.At != "" {
+		if err := frame.CallerOf(ctx).Token.CheckTask(0); err != nil { // The past is the history's, which no task opens.
+			return nil, frame.FromState(err)
+		}
 		return s.explainAt(ctx, in.At, q, in.From, in.To)
 	}
 	var holdUp string

@@ -12,7 +12,7 @@ var routesOfTasks = map[model.Tasks][]string{
 	model.AnyTask: {
 		"who-am-i", "revoke-token", "create-sign-in-link", "sign-in", "sign-out", "get-openapi", "read-time", "search",
 		"change", "check-change", "preview-change", "wait-for-change", "get-enforcement",
-		"get-tenant", "list-vms", "get-vm", "list-disks", "list-snapshots", "get-snapshot", "list-floating-addresses", "get-floating-address",
+		"get-tenant", "list-vms", "get-vm", "list-snapshots", "get-snapshot", "list-floating-addresses", "get-floating-address",
 		"list-groups", "get-group", "list-members", "list-address-lists", "get-address-list", "list-blocks", "export-policy",
 		"list-images", "list-pools", "list-zones", "list-spread-groups",
 	},
