@@ -64,9 +64,9 @@ func TestATaskOpensItsRoutesAndNoOthers(t *testing.T) {
 func TestATokenLimitedToTasksIsToldNothingOfThePast(t *testing.T) {
 	c, acme := withVM(t)
 	token := must(acme.Client.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Allow: []client.Task{client.TaskPolicy}}))
-	for at, want := range map[string]int{"": http.StatusOK, "1": http.StatusForbidden} {
-		if got := send(t, c, token.Secret, "GET /v1/tenants/self/explain?from=a&to=203.0.113.1&traffic=tcp/80&at="+at, ""); got.status != want {
-			t.Errorf("explain at %q gets %d, want %d", at, got.status, want)
+	for at, want := range map[string]int{"": http.StatusOK, "&at=1": http.StatusForbidden} {
+		if got := send(t, c, token.Secret, "GET /v1/tenants/self/explain?from=a&to=1.1.1.1&traffic=tcp/80"+at, ""); got.status != want {
+			t.Errorf("explain at %q gets %+v, want %d", at, got, want)
 		}
 	}
 }

@@ -161,3 +161,22 @@ func TestARestoreDoesNotHideWhichTokensARevocationShutsOut(t *testing.T) {
 		equal(t, "the makers that are unknown", fmt.Sprint(f.Token(honest).MakerUnknown, f.Token(thief).MakerUnknown), "true false")
 	}
 }
+
+func TestTheUpgradeShutsOutTheTokensThatARevocationMayHaveSuspended(t *testing.T) {
+	for inReview, want := range map[bool]string{false: "thief its-child plain", true: "thief its-child"} {
+		f := &fixture{Live: New(), t: t}
+		f.operator = f.must(apply.Command{Genesis: &apply.Genesis{Epoch: 7, Revision: revision.Release060}}).Token
+		f.tenant = f.newTenant("acme")
+		f.importedToken("honest", f.tenant)
+		thief := f.importedToken("thief", f.tenant)
+		for _, token := range []model.TokenID{thief, f.child(thief, "its-child", 0), f.child(f.operator, "plain", 0)} {
+			f.txn.MarkToken(f.Token(token), func(t *model.Token) { t.Suspended = true })
+			f.txn.Begin()
+		}
+		if inReview {
+			f.must(apply.Command{Restore: &apply.Restore{Epoch: 8, Revision: revision.Release060}})
+		}
+		f.must(apply.Command{Revision: revision.Current})
+		equal(t, "the tokens that are shut out", f.shutOutTokens(), want)
+	}
+}

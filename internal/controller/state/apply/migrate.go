@@ -34,6 +34,7 @@ func (w *write) raiseTo060() {
 
 // raiseTo070 has the steps for a state of 0.6 or earlier.
 func (w *write) raiseTo070() {
+	w.markShutOut()
 }
 
 // upgrade is raise for a cluster that is running, whose trail then shows the step.
