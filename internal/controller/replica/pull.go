@@ -2,11 +2,11 @@ package replica
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -113,8 +113,14 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	if ledger.Restoring() {
 		out.RestoredAgo = max(now.Sub(e.began), 0)
 	}
-	if out.Reset || slices.ContainsFunc(out.Tenants, func(c wire.Catchup) bool { return c.From == 0 }) {
-		out.Attached = e.state.Attached(host)
+	var attached map[id.Tenant]policy.Attached
+	for i := range out.Tenants {
+		if c := &out.Tenants[i]; c.From == 0 {
+			if attached == nil {
+				attached = e.state.Attached(host)
+			}
+			c.Attached = attached[c.Tenant]
+		}
 	}
 	if out.Reset || out.NewDirectory || p.Directory {
 		out.Directory, out.DirectorySince = r.directory.asOf(e)

@@ -129,7 +129,8 @@ func TestAResetTellsOfADetachment(t *testing.T) {
 			change(statechange.Edit{Attach: &statechange.Attach{Addr: a, VM: v}})
 		}
 		for what, p := range map[string]wire.Pull{"a reset": {}, "a load": {Epoch: 1, Head: head, Tenants: policy.Lags{{Tenant: f.quiet.tenant}}}} {
-			if at := f.ask(p).Attached[a]; at == 0 || at > head != detaches {
+			tenants := f.ask(p).Tenants
+			if at := tenants[slices.IndexFunc(tenants, func(c wire.Catchup) bool { return c.Tenant == f.quiet.tenant })].Attached[a]; at == 0 || at > head != detaches {
 				t.Errorf("detached: %v; yet %s says that it is attached since %d, to a host at %d", detaches, what, at, head)
 			}
 		}

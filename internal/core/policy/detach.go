@@ -12,7 +12,7 @@ type Attachment struct {
 	Own, Floating Addr
 }
 
-// Attached has the version since which each floating address of a host's VMs has been its VM's.
+// Attached has the version since which each floating address of a tenant's VMs on a host has been its VM's.
 type Attached map[Addr]id.Version
 
 // Detached returns those of some attachments that an update would end, even if it made them again. Call it before Apply.
@@ -40,10 +40,10 @@ func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment)
 				watched[b.Own] = append(watched[b.Own], &watch{Attachment: b, after: head})
 			}
 		}
-		u.replay(a.Tenant, watched)
+		attached := u.replay(a.Tenant, watched)
 		for _, watches := range watched {
 			for _, w := range watches {
-				if missed := u.Attached[w.Floating] > followed[a.Tenant]; missed || w.lapsed || w.lacking {
+				if missed := attached[w.Floating] > followed[a.Tenant]; missed || w.lapsed || w.lacking {
 					ended = append(ended, w.Attachment)
 				}
 			}
@@ -67,7 +67,8 @@ func (w *watch) see(v id.Version, floating Addr) {
 	w.lacking, w.since = floating != w.Floating, v
 }
 
-func (u *Update) replay(tenant id.Tenant, watched map[Addr][]*watch) {
+// replay returns what comes with the tenant's load, if the update has one.
+func (u *Update) replay(tenant id.Tenant, watched map[Addr][]*watch) (attached Attached) {
 	see := func(own Addr, v id.Version, floating Addr) {
 		for _, w := range watched[own] {
 			w.see(v, floating)
@@ -105,5 +106,7 @@ func (u *Update) replay(tenant id.Tenant, watched map[Addr][]*watch) {
 			}
 		}
 		follow(l.Ops)
+		attached = l.Attached
 	}
+	return attached
 }

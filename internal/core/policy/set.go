@@ -26,8 +26,6 @@ type Update struct {
 	// Behind lists every held tenant that lacks changes up to To once the update is made.
 	// A later update brings those, and need not move the head to do so.
 	Behind Lags
-	// Attached goes with Reset or Loads, since a table forgets what happened below its floor.
-	Attached Attached
 	// Time, unless zero, is a time of day that has passed. Rules that expire by then are ended, as Expiring says.
 	Time Time
 }
@@ -41,6 +39,8 @@ type Load struct {
 	Floor id.Version
 	// RenamedAt is no older than the last Renamed before Table was made.
 	RenamedAt id.Version
+	// Attached is as of Table, which forgets what happened below its floor.
+	Attached Attached
 }
 
 // Edit carries a held tenant's changes, as AppendChange encodes them, and its floor.

@@ -54,8 +54,6 @@ type Pulled struct {
 	Directory, DirectorySince []byte `cbor:"-"`
 	// NewDirectory says that they replace the host's, as with a reset, because the update cannot continue from those.
 	NewDirectory bool `cbor:"6,keyasint,omitempty"`
-	// Attached goes with snapshots, and with Reset.
-	Attached policy.Attached `cbor:"256,keyasint,omitempty"`
 	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.
 	RestoredAgo time.Duration `cbor:"60,keyasint,omitempty"`
 }
@@ -122,6 +120,8 @@ type Catchup struct {
 	Floor id.Version `cbor:"4,keyasint,omitempty"`
 	// RenamedAt goes with Snapshot, which has no trace of a rename. It is that of rollout.Naming.
 	RenamedAt id.Version `cbor:"5,keyasint,omitempty"`
+	// Attached goes with Snapshot too, which has no trace of a detachment below its floor.
+	Attached policy.Attached `cbor:"6,keyasint,omitempty"`
 	// Snapshot and Ingress are the host's parts of a policy.Image. Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
 	Snapshot, Ingress, Common, Local []byte `cbor:"-"`
 	// Segment has the common changes that come before Common, if a rack is to share them. It may begin before From.

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/policy/detach.go
     old: |
-      u.Attached[w.Floating] > followed[a.Tenant];
+      attached[w.Floating] > followed[a.Tenant];
     new: |
       false;

@@ -16,12 +16,16 @@ func (s *View) Moving(f *model.Floating) bool {
 }
 
 // Attached says since when a host's VMs have had their floating addresses.
-func (s *View) Attached(target id.Host) policy.Attached {
-	attached := policy.Attached{}
+func (s *View) Attached(target id.Host) map[id.Tenant]policy.Attached {
+	attached := map[id.Tenant]policy.Attached{}
 	if h := s.hosts.Get(target); h != nil {
 		for v, owner := range h.residents.All() {
 			if a := s.TenantOrNone(numberIn[id.Tenant](owner)).PackedVM(numberIn[id.VM](v)).Floating(); a != 0 {
-				attached[a] = s.FindFloating(a).Attached
+				f := s.FindFloating(a)
+				if attached[f.Tenant] == nil {
+					attached[f.Tenant] = policy.Attached{}
+				}
+				attached[f.Tenant][a] = f.Attached
 			}
 		}
 	}

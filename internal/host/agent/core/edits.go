@@ -102,7 +102,6 @@ func (c *Core) reach(now time.Time, t id.Tenant, head id.Version, cut bool, p *p
 
 // takeCatchups adds what a pull has brought for the tenants that the answer's update has not served.
 func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
-	p.Attached = pulled.Attached
 	for _, k := range pulled.Catchups {
 		i, lags := c.searchLag(k.Tenant)
 		if lags {
@@ -116,7 +115,7 @@ func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
 		switch {
 		case k.Table != nil && l != nil && l.since <= k.To:
 			ops := slices.Concat(k.Ops, policy.After(l.ops, k.To))
-			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table, Ops: ops, Floor: max(k.Floor, l.floor), RenamedAt: k.RenamedAt})
+			p.Loads = append(p.Loads, k.load(ops, max(k.Floor, l.floor)))
 			if lags && head < k.To {
 				c.reach(now, k.Tenant, k.To, false, p)
 			}
@@ -125,7 +124,7 @@ func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
 			c.takeEdit(policy.Edit{Tenant: k.Tenant, Floor: k.Floor, Ops: policy.After(k.Ops, head)}, p)
 			c.reach(now, k.Tenant, k.To, k.To < pulled.Update.To, p)
 		case l == nil:
-			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table, RenamedAt: k.RenamedAt})
+			p.Loads = append(p.Loads, k.load(nil, 0))
 			c.reach(now, k.Tenant, k.To, false, p)
 			c.leaveAt(now, k.Tenant, k.To).replaced = true
 		}

@@ -95,6 +95,12 @@ type Catchup struct {
 	From, To  id.Version
 	Table     *policy.Table
 	RenamedAt id.Version
+	Attached  policy.Attached
+}
+
+// load is for one that has a table.
+func (k *Catchup) load(ops []byte, floor id.Version) policy.Load {
+	return policy.Load{Tenant: k.Tenant, Table: k.Table, Ops: ops, Floor: floor, RenamedAt: k.RenamedAt, Attached: k.Attached}
 }
 
 // Decode does the work on an answer that need not hold up the Core.
@@ -108,7 +114,7 @@ func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 		return nil, err
 	}
 	for _, t := range answer.Tenants {
-		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To, RenamedAt: t.RenamedAt}
+		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To, RenamedAt: t.RenamedAt, Attached: t.Attached}
 		if len(t.Segment) > 0 {
 			t.Common = slices.Concat(policy.After(t.Segment, t.From), t.Common)
 		}

@@ -39,6 +39,21 @@ func TestALoadResumesOnlyWithoutAGap(t *testing.T) {
 	}
 }
 
+func TestAResumedLoadStillTellsOfADetachmentThatItsSnapshotHides(t *testing.T) {
+	c, now, floating := unanswered(), time.Unix(1, 0), policy.Addr(7)
+	c.loading = []loading{{tenant: 1, since: 30, resumesFrom: 10}}
+	snapshot, err := Decode(&wire.Pulled{Tenants: []wire.Catchup{{Tenant: 1, To: 20, Attached: policy.Attached{floating: 15}}}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.takeCatchups(now, snapshot, new(policy.Update))
+	var completed policy.Update
+	c.takeCatchups(now, &Pulled{Pulled: new(wire.Pulled), Catchups: []Catchup{{Edit: policy.Edit{Tenant: 1}, From: 20, To: 30}}}, &completed)
+	if len(completed.Loads) != 1 || completed.Loads[0].Attached[floating] != 15 {
+		t.Errorf("the filter is given %+v", completed.Loads)
+	}
+}
+
 func TestAResumedLoadPullsWhatItSkippedAtOnce(t *testing.T) {
 	c := unanswered()
 	c.LongestStride = 1

@@ -233,7 +233,7 @@ func aMissedDetachmentEndsItsFlows(w *world) {
 	other.passesAs(otherSite)
 	withoutRed := func() {
 		u := w.snapshot(w.h1.floor)
-		u.Loads, u.Attached = u.Loads[1:], nil
+		u.Loads = u.Loads[1:]
 		w.net.Settle()
 		w.must(w.h1.Apply(u))
 	}
@@ -274,7 +274,7 @@ func aDetachmentDuringALoadEndsItsFlows(w *world) {
 	w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: head}))
 	load := made.Loads[0]
 	load.Ops, load.Floor = w.opsAfter(red, made.To), head
-	w.must(h.Apply(&policy.Update{Epoch: epoch, From: head, To: head, Loads: []policy.Load{load}, Attached: made.Attached}))
+	w.must(h.Apply(&policy.Update{Epoch: epoch, From: head, To: head, Loads: []policy.Load{load}}))
 	connection.dropped()
 	w.flow(outsider(h, stranger), a, https).via(site).passesAs(site)
 }

@@ -169,17 +169,15 @@ func (w *world) reload(h *host, made, floor id.Version) {
 	h.floor = max(h.floor, floor)
 	w.must(h.Apply(&policy.Update{
 		Epoch: epoch, From: h.head, To: w.head(),
-		Loads: []policy.Load{{Tenant: red, Table: table, Ops: since, Floor: h.floor}},
+		Loads: []policy.Load{{Tenant: red, Table: table, Ops: since, Floor: h.floor, Attached: w.attached()}},
 		Edits: []policy.Edit{{Tenant: blue, Floor: h.floor, Ops: w.opsAfter(blue, h.head)}},
-
-		Attached: w.attached(),
 	}))
 	h.head = w.head()
 }
 
 func (w *world) snapshot(floor id.Version) *policy.Update {
 	u := &policy.Update{
-		Epoch: epoch, To: w.head(), Reset: true, Attached: w.attached(),
+		Epoch: epoch, To: w.head(), Reset: true,
 		Network: firstNetwork(),
 	}
 	for _, h := range w.hosts() {
@@ -188,7 +186,7 @@ func (w *world) snapshot(floor id.Version) *policy.Update {
 	for _, tenant := range tenants {
 		table, err := policy.LoadTable(w.opsAfter(tenant, 0), floor)
 		w.must(err)
-		u.Loads = append(u.Loads, policy.Load{Tenant: tenant, Table: table})
+		u.Loads = append(u.Loads, policy.Load{Tenant: tenant, Table: table, Attached: w.attached()})
 	}
 	return u
 }

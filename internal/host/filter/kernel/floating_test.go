@@ -90,7 +90,7 @@ func TestADetachmentThatANewAgentMissedEndsItsFlows(t *testing.T) {
 				table, err := policy.LoadTable(policy.AppendChange(nil, v, addRule(1, allEgress), policy.Op{Kind: policy.PutVM, VM: floating}), v)
 				must(t, err)
 				u := s.snapshot(s.h2.Tunnel())
-				u.To, u.Loads[0].Table, u.Attached = v, table, policy.Attached{floating.Floating: v}
+				u.To, u.Loads[0].Table, u.Loads[0].Attached = v, table, policy.Attached{floating.Floating: v}
 				must(t, s.h1.Apply(u))
 			}
 			client, masqueraded, server := s.udp(s.neighbour), s.udp(s.neighbour), s.udp(s.world)
