@@ -46,6 +46,7 @@ func shieldCommand() *cobra.Command {
 				}
 				s.Management = append(s.Management, p)
 			}
+			defer s.Close()
 			if once {
 				return s.Refresh()
 			}

@@ -18,7 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
 
-// A Shield is the table of the network namespace in which its methods are called. The table outlasts it.
+// A Shield is the tables of the network namespace in which its methods are called. One of them outlasts it.
 type Shield struct {
 	// Files are the reachable.Lists of the machine's nodes. With none, there is no table.
 	Files []string
@@ -27,6 +27,7 @@ type Shield struct {
 	// Management are the networks that may call any address.
 	Management []netip.Prefix
 
+	tables    tables
 	refreshed bool
 	written   *netipx.IPSet
 }
@@ -41,15 +42,15 @@ func (s *Shield) Refresh() error {
 	switch {
 	case open == nil && s.refreshed && s.written == nil:
 	case open == nil:
-		err = Lower()
-	case s.written == nil || !s.written.Equal(open) || !intact():
+		err = errors.Join(s.Close(), Lower())
+	case s.written == nil || !s.written.Equal(open) || !s.tables.intact():
 		var management netipx.IPSetBuilder
 		for _, p := range s.Management {
 			management.AddPrefix(p)
 		}
 		var sources *netipx.IPSet
 		if sources, err = management.IPSet(); err == nil {
-			err = write(open, sources)
+			err = s.tables.write(open, sources)
 		}
 	}
 	if err == nil {
@@ -57,6 +58,9 @@ func (s *Shield) Refresh() error {
 	}
 	return errors.Join(unread, err)
 }
+
+// Close leaves only the table that a reload of the firewall removes, as the end of the process does.
+func (s *Shield) Close() error { return s.tables.release() }
 
 // open returns nil if no node has a list. With an error, it returns what it could read.
 func (s *Shield) open() (*netipx.IPSet, error) {

@@ -1,6 +1,7 @@
 package shield
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -59,7 +60,7 @@ func newSite(t *testing.T) *site {
 	s.ok(err)
 	s.machine, err = s.hub.Add(enrolled)
 	s.ok(err)
-	t.Cleanup(func() { router.Close(); s.machine.Close() })
+	t.Cleanup(func() { s.shield.Close(); router.Close(); s.machine.Close() })
 	s.ok(s.try(router, "ip route add default via "+enrolled.String()))
 	s.sendWithTTL(policy.MaxOutsideTTL)
 	s.hear(nil)
@@ -151,6 +152,54 @@ func TestANewAddressTakesNoCallUntilItIsBarred(t *testing.T) {
 	s.expect("once it is barred", stranger, gained, true)
 }
 
+func TestNeitherAFlushNorTheShieldsEndLetsACallIn(t *testing.T) {
+	s := newSite(t)
+	gained := s.gain("198.51.100.7", "")
+	own, answering := s.connect(s.machine, gained, s.hub.Net, stranger)
+	for _, fault := range []func(){func() { s.ok(s.try(s.machine, "nft flush ruleset")) }, func() { s.ok(s.shield.Close()) }} {
+		fault()
+		s.expect("before any repair", stranger, gained, false)
+		s.hear(nil)
+		if !s.carries(answering, own, time.Minute) {
+			t.Error("the machine's own call has been cut")
+		}
+	}
+}
+
+func TestAConnectionThatCameWithNoTableEndsWithTheRepair(t *testing.T) {
+	s := newSite(t)
+	gained := s.gain("198.51.100.7", "")
+	s.ok(s.shield.Close())
+	s.ok(s.try(s.machine, "nft flush ruleset"))
+	caller, service := s.connect(s.hub.Net, stranger, s.machine, gained)
+	s.hear(nil)
+	if s.carries(service, caller, time.Minute); s.carries(caller, service, time.Second) {
+		t.Error("the caller's data arrives once the service has sent some")
+	}
+}
+
+// connect returns both ends of a TCP connection.
+func (s *site) connect(from *namespace.Net, as netip.Addr, to *namespace.Net, at netip.Addr) (caller, callee net.Conn) {
+	var listener *net.TCPListener
+	s.ok(to.Do(func() (err error) { listener, err = net.ListenTCP("tcp4", &net.TCPAddr{IP: at.AsSlice()}); return err }))
+	defer listener.Close()
+	s.ok(from.Do(func() (err error) {
+		caller, err = net.DialTCP("tcp4", &net.TCPAddr{IP: as.AsSlice()}, listener.Addr().(*net.TCPAddr))
+		return err
+	}))
+	callee, err := listener.Accept()
+	s.ok(err)
+	s.Cleanup(func() { caller.Close(); callee.Close() })
+	return caller, callee
+}
+
+func (s *site) carries(from, to net.Conn, patience time.Duration) bool {
+	_, err := from.Write([]byte{1})
+	s.ok(errors.Join(err, to.SetReadDeadline(time.Now().Add(patience))))
+	_, err = to.Read(make([]byte, 1))
+	return err == nil
+}
+
 func TestACallerWhoseTTLNoVMCanHaveIsNeverLockedOut(t *testing.T) {
 	s := newSite(t)
 	s.sendWithTTL(policy.MaxOutsideTTL + 1)
@@ -162,6 +211,7 @@ func TestAfterABootAGainedAddressWaitsForTheClusterAndTheFirstDoesNot(t *testing
 	gained, ofController := s.gain("198.51.100.7", ""), filepath.Join(t.TempDir(), reachable.File)
 	s.hear(s.own)
 	reachable.Open(ofController, s.own, slog.Default())
+	s.ok(s.shield.Close())
 	s.shield = Shield{Files: append(s.shield.Files, ofController), Boot: "second", Management: s.shield.Management}
 	s.ok(s.machine.Do(s.shield.Refresh))
 	s.expect("with no daemon", stranger, gained, false)
@@ -202,6 +252,7 @@ func TestADamagedListOpensNothing(t *testing.T) {
 	s.expect("after a flush", stranger, enrolled, true)
 	s.hear(nil) // That mends the file.
 
+	s.ok(s.shield.Close())
 	s.shield = Shield{Files: s.shield.Files}
 	damage()
 	s.expect("at a boot", stranger, gained, false)
@@ -226,6 +277,7 @@ func TestAServiceForVMsAndALoweredShieldTakeCalls(t *testing.T) {
 	service := s.gain("198.51.100.8", "scope host")
 	s.ok(s.machine.Do(s.shield.Refresh))
 	s.expect("with scope host", stranger, service, true)
+	s.ok(s.shield.Close())
 	s.ok(s.machine.Do(Lower))
 	s.expect("with no shield", stranger, s.gain("198.51.100.9", ""), true)
 }
