@@ -38,6 +38,9 @@ func loaded(txn *store.Txn, err error) (*Live, error) {
 // Apply runs the next command of the log.
 func (l *Live) Apply(c *apply.Command) model.Result { return l.applier.Apply(c) }
 
+// WakeAll is for checks, as the applier's is.
+func (l *Live) WakeAll() { l.applier.WakeAll() }
+
 // Prefetch brings what the commands will touch into the processor's cache.
 func (l *Live) Prefetch(commands []*apply.Command) { l.applier.Prefetch(commands) }
 

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/place"
@@ -77,14 +78,8 @@ func (w *write) advanceSeconded(target id.VM) {
 
 // stillRelays reports whether the host that a guest has left is passing on its floating traffic. That host keeps the time.
 func (w *write) stillRelays(v *model.VM) bool {
-	former := w.HostEntry(v.Second.Host)
-	if !v.Second.Former || v.Floating == 0 || !former.ReachesStore() {
+	if !v.Second.Former || v.Floating == 0 || !w.HostEntry(v.Second.Host).ReachesStore() {
 		return false
 	}
-	for _, d := range former.Disks() {
-		if w.Departure(d).Linger {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(w.LeftBy(v.Tenant, v.ID), func(d *model.Disk) bool { return w.Departure(d).Linger })
 }

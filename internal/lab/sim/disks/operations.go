@@ -153,6 +153,7 @@ func (w *world) checkAnswers() {
 		}
 	}
 	w.rest(3 * quietRounds)
+	w.checkNothingSleeps()
 	for _, o := range w.operations {
 		progress := w.log.Operation(id.Fleet, o.version)
 		for _, c := range progress.Open {

@@ -39,6 +39,10 @@ func TestMishapsBreakNoPromises(t *testing.T) {
 	playSeeds(t, RunWithMishaps, *seeds/3, paths)
 }
 
+func TestEveryDrainEnds(t *testing.T) {
+	playSeeds(t, RunWithDrains, *seeds/8, []string{"asked: take a floating address", "a guest goes on at its target", "done: maintenance"})
+}
+
 func TestRestoresKeepToTheLastSwitch(t *testing.T) {
 	playSeeds(t, RunWithSwitches, *seeds, []string{
 		"a restore holds a VM", "asked: accept a disk", "asked: import a later disk", "asked: delete a kept disk", "note switches: the folder is read-only",

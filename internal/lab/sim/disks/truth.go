@@ -139,6 +139,7 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 // checkRecovery does as the manual says for VMs that found no room, and for disks that a restore has left missing or holds. It then wants all in order.
 func (w *world) checkRecovery() {
 	w.settle()
+	w.checkNothingSleeps()
 	// More room could hide a fault, so whatever has no need of it is judged first.
 	w.checkRoom()
 	w.checkHolds()
