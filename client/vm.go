@@ -73,7 +73,7 @@ type VM struct {
 	Protected           bool              `json:"protected,omitempty" doc:"It cannot be deleted, nor its disk be reset, replaced or discarded."`
 	Recovery            *Recovery         `json:"recovery,omitempty" doc:"Present for as long as it has the disk that a recovery gave it."`
 	Expires             time.Time         `json:"expires,omitzero" doc:"When it is deleted, unless it is given a new ttl first."`
-	ExpiryOnlyStops     bool              `json:"expiry_only_stops,omitempty" doc:"Its end is from a backup that the cluster was restored to, so it will only be stopped."`
+	ExpiryOnlyStops     bool              `json:"expiry_only_stops,omitempty" doc:"It will only be stopped, since a suspension, an outage or a restore of the cluster may have cost it an extension."`
 	SnapshotSchedule    *SnapshotSchedule `json:"snapshot_schedule,omitempty"`
 	RecoverAfterSeconds int               `json:"recover_after_seconds,omitempty" doc:"It recovers by itself once its host has been lost for this long."`
 	RecoveryPaused      bool              `json:"recovery_paused,omitempty" doc:"That wait is from a backup that the cluster was restored to, so it counts only once it is set again."`

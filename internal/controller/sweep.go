@@ -42,45 +42,17 @@ func (c *controller) choreLoop(ctx context.Context) {
 // scheduleLoop has the leader give VMs' schedules their turns. A backlog takes a small share of the applier's time.
 func (c *controller) scheduleLoop(ctx context.Context) {
 	const pace = apply.SchedulesAtOnce * time.Second / 2000
-	var watch leaderWatch
 	for wait := time.Second; pause.For(ctx, wait) == nil; {
-		var turn apply.RunSchedules
-		due, l := 0, c.leadership.Load()
-		if l.leader == c.Node.ID {
-			turn.Watched = c.watched(&watch, l.term)
+		due := 0
+		if c.leads() {
 			c.Peek(func(s *store.View) { due = len(s.SchedulesToRun(c.Present().Time, apply.SchedulesAtOnce+1)) })
 		}
 		wait = time.Second
 		if due > 0 {
-			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &turn}) // The next turn tries again.
+			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{}}) // The next turn tries again.
 		}
 		if due > apply.SchedulesAtOnce {
 			wait = pace
 		}
 	}
 }
-
-// watched looks again, and returns apply.RunSchedules.Watched. It reads that time first, so a pause at any point either ends the watch or makes the time old.
-func (c *controller) watched(watch *leaderWatch, term uint64) model.Time {
-	now := c.Present().Time
-	if watch.look(c.Now(), term); !watch.isLong() {
-		return 0
-	}
-	return now
-}
-
-// leaderWatch measures how long a controller has led with no pause. A host that came back meanwhile has rejoined by the time that it is long.
-// Its clock must count a suspend, which Go's own does not.
-type leaderWatch struct {
-	term        uint64
-	began, last time.Time
-}
-
-func (w *leaderWatch) look(now time.Time, term uint64) {
-	if term != w.term || now.Sub(w.last) > 10*time.Second {
-		w.term, w.began = term, now
-	}
-	w.last = now
-}
-
-func (w *leaderWatch) isLong() bool { return w.last.Sub(w.began) >= 30*time.Second }

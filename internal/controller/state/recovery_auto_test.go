@@ -25,19 +25,15 @@ func autoFixture(t *testing.T) *fixture {
 }
 
 // recoversAfter runs the leader's loop for up to an hour, and returns the whole minutes until db has left its first host, or -1.
-func (f *fixture) recoversAfter(watched bool) int {
+func (f *fixture) recoversAfter() int {
 	began := f.now
 	for f.Live = reload(f.t, f.Live); f.schedule("db").Turn.Sub(began) < time.Hour; {
-		f.now = max(f.now, f.schedule("db").Turn)
-		var turn apply.RunSchedules
-		if watched {
-			turn.Watched = f.now
-		}
-		if f.must(apply.Command{RunSchedules: &turn}); f.vm("db").Host != f.hostIDs[0] {
+		f.serve(f.schedule("db").Turn.Sub(f.now))
+		if f.must(apply.Command{RunSchedules: &apply.RunSchedules{}}); f.vm("db").Host != f.hostIDs[0] {
 			return int((f.now.Sub(began) + time.Second) / time.Minute)
 		}
 	}
-	f.now = began.Add(time.Hour)
+	f.serve(began.Add(time.Hour).Sub(f.now))
 	return -1
 }
 
@@ -47,9 +43,9 @@ func TestAVMRecoversByItselfOnceItsHostHasBeenLostForItsWait(t *testing.T) {
 	f.lose(f.hostIDs[0])
 	f.now = f.now.Add(9 * time.Minute)
 	f.join(f.hostIDs[0])
-	equal(t, "with its host back in time", f.recoversAfter(true), -1)
+	equal(t, "with its host back in time", f.recoversAfter(), -1)
 	f.lose(f.hostIDs[0])
-	equal(t, "after another loss", f.recoversAfter(true), 10)
+	equal(t, "after another loss", f.recoversAfter(), 10)
 	equal(t, "its disks", fmt.Sprint(f.madeOf("db") != "", f.disk("db").Unnoted, f.stateOf(old)), fmt.Sprint(true, true, vm.DiskKept))
 }
 
@@ -58,10 +54,10 @@ func TestManyLostHostsStopRecoveriesAndTheWaitThenBeginsAgain(t *testing.T) {
 	for _, h := range f.hostIDs[:3] {
 		f.lose(h)
 	}
-	equal(t, "with three lost", f.recoversAfter(true), -1)
+	equal(t, "with three lost", f.recoversAfter(), -1)
 	equal(t, "it says why", strings.Contains(f.schedule("db").Problem, "over 5% of the hosts"), true)
 	f.join(f.hostIDs[2])
-	equal(t, "with two lost", f.recoversAfter(true), 10)
+	equal(t, "with two lost", f.recoversAfter(), 10)
 }
 
 func TestThreeLostHostsOfSixtyStopNoRecovery(t *testing.T) {
@@ -72,7 +68,7 @@ func TestThreeLostHostsOfSixtyStopNoRecovery(t *testing.T) {
 	for _, h := range f.hostIDs[:3] {
 		f.lose(h)
 	}
-	equal(t, "the wait", f.recoversAfter(true), 10)
+	equal(t, "the wait", f.recoversAfter(), 10)
 }
 
 func TestNoVMRecoversByItselfInDoubt(t *testing.T) {
@@ -96,15 +92,8 @@ func TestNoVMRecoversByItselfInDoubt(t *testing.T) {
 		if f.HostEntry(f.hostIDs[0]).Live {
 			f.lose(f.hostIDs[0])
 		}
-		equal(t, why, fmt.Sprint(f.recoversAfter(true), strings.Contains(f.schedule("db").Problem, why)), "-1 true")
+		equal(t, why, fmt.Sprint(f.recoversAfter(), strings.Contains(f.schedule("db").Problem, why)), "-1 true")
 	}
-}
-
-func TestALeaderThatHasJustBegunRecoversNoVM(t *testing.T) {
-	f := autoFixture(t)
-	f.lose(f.hostIDs[0])
-	equal(t, "under new leaders", f.recoversAfter(false), -1)
-	equal(t, "once one has watched", f.recoversAfter(true), 0)
 }
 
 func TestOnlyAVMWithAScheduleRecoversByItself(t *testing.T) {
@@ -113,7 +102,7 @@ func TestOnlyAVMWithAScheduleRecoversByItself(t *testing.T) {
 	f.refused(f.edits(safeguard("db", change.SafeguardsPatch{RecoverAfter: new(1)})), model.CodeInvalid, "from a minute")
 	f.lose(f.hostIDs[0])
 	f.change(safeguard("db", change.SafeguardsPatch{RecoverAfter: new(0)}))
-	equal(t, "once that is off", f.recoversAfter(true), -1)
+	equal(t, "once that is off", f.recoversAfter(), -1)
 }
 
 func TestARecoveryFromABackupWaitsUntilItIsAskedForAgain(t *testing.T) {
@@ -121,23 +110,22 @@ func TestARecoveryFromABackupWaitsUntilItIsAskedForAgain(t *testing.T) {
 	f.restoreAndSettle()
 	f.change(safeguard("db", change.SafeguardsPatch{Keep: new(3)}))
 	f.lose(f.hostIDs[0])
-	equal(t, "the wait of a VM whose recovery may have been turned off", f.recoversAfter(true), -1)
+	equal(t, "the wait of a VM whose recovery may have been turned off", f.recoversAfter(), -1)
 	equal(t, "it says why", strings.Contains(f.schedule("db").Problem, "set --recover again"), true)
 	f.change(safeguard("db", change.SafeguardsPatch{RecoverAfter: new(600)}))
-	equal(t, "once it is asked for again", f.recoversAfter(true), 0)
+	equal(t, "once it is asked for again", f.recoversAfter(), 0)
 }
 
-func TestALeadersWordThatItHasWatchedDoesNotLastThroughAnOutage(t *testing.T) {
-	f := autoFixture(t)
-	f.lose(f.hostIDs[0])
-	f.now = f.now.Add(10*time.Minute - 5*time.Second)
-	for _, outage := range []time.Duration{15 * time.Second, time.Hour} {
-		turn := &apply.RunSchedules{Watched: f.now}
+// recoversAfter leaves gaps of 4 s in the log, so the other tests show that no number of failovers holds a recovery up.
+func TestNoVMRecoversUntilHostsHaveHadTimeToRejoinAfterAnOutage(t *testing.T) {
+	for _, outage := range []time.Duration{6 * time.Second, time.Hour} {
+		f := autoFixture(t)
+		f.lose(f.hostIDs[0])
+		f.serve(10*time.Minute - 5*time.Second)
 		f.now = f.now.Add(outage)
 		equal(t, "the turns that are due", len(f.SchedulesToRun(f.now, 9)), 1)
-		f.must(apply.Command{RunSchedules: turn})
-		equal(t, "the host of a VM whose wait ended in an outage", f.vm("db").Host, f.hostIDs[0])
-		equal(t, "it says why", strings.Contains(f.schedule("db").Problem, "has yet to lead for 30 s"), true)
+		ended := f.now
+		f.recoversAfter()
+		equal(t, "the wait after the outage", f.now.Sub(ended).Round(time.Second), 30*time.Second)
 	}
-	equal(t, "the wait under a leader that has watched since", f.recoversAfter(true), 0)
 }

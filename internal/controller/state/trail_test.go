@@ -87,7 +87,7 @@ var shownKinds = []shownKind{
 	}, (*store.View).AllLists, func(l *model.AddressList) any { return l.ID }),
 	kindOf("floating addresses", "Tenant Taken Attached Detached Doubted", func(_ *store.View, f *model.Floating) any { return []any{f.Addr, f.Returns} },
 		func(s *store.View) []*model.Floating { return s.AllFloating() }, func(f *model.Floating) any { return f.Addr }),
-	kindOf("tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage LastRanged",
+	kindOf("tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ResumedAt ForgottenFailure PowerSweep Usage LastRanged",
 		func(_ *store.View, t *model.Tenant) any {
 			return []any{t.ID, t.Name, t.Values(), t.Quarantines, t.Ranges}
 		},
@@ -138,7 +138,7 @@ func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	noEffects := []string{
 		"settings", "disks", "chores", "schedules", "spent identities", "retired secrets", "followers", "awaited records", "operations", "debts",
 		"domains", // Each shows in the rules that have it.
-		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "IdentitiesForgotten", "ForgetsIdentities", "ForgottenFailure",
+		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "ServedSince", "IdentitiesForgotten", "ForgetsIdentities", "ForgottenFailure",
 	}
 	settings := each(fingerprint.Fields(reflect.TypeFor[model.Settings]()), func(f fingerprint.Field) string { return f.Name })
 	for _, stored := range append(each(store.Kinds, store.Kind.Name), settings...) {

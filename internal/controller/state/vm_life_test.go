@@ -19,10 +19,23 @@ func ttl(name string, seconds int) change.Edit {
 	return patchVM(name, change.SafeguardsPatch{Life: &seconds})
 }
 
-// dueAfter lets time pass, and returns what the leader would then log.
+// serve lets time pass with no outage. The leader logs only the commands that show that.
+func (f *fixture) serve(d time.Duration) {
+	for end := f.now.Add(d); f.now < end; {
+		if f.now = min(f.now.Add(4*time.Second), end); f.OwesBeat(f.now) {
+			f.must(apply.Command{Expire: &apply.Expire{}})
+		}
+	}
+}
+
+// dueAfter serves for a time, and returns what the leader would then log to end VMs.
 func (f *fixture) dueAfter(d time.Duration) *apply.Expire {
-	f.now, f.Live = f.now.Add(d), reload(f.t, f.Live)
-	return new(apply.ExpiryTurns).Next(f.View, f.now)
+	f.serve(d)
+	f.Live = reload(f.t, f.Live)
+	if c := new(apply.ExpiryTurns).Next(f.View, f.now); c != nil && c.VMs != nil {
+		return c
+	}
+	return nil
 }
 
 func (f *fixture) expireAfter(d time.Duration) {
@@ -120,4 +133,41 @@ func TestATTLThatEndsInASuspensionOnlyStopsItsVM(t *testing.T) {
 	f.expireAfter(time.Hour)
 	equal(t, "whether only the other is deleted", f.vm("later") == nil && f.VMCount() == 1, true)
 	checkIndexes(t, f.Live)
+}
+
+func TestATTLThatItsOwnerCouldNotExtendOnlyStopsItsVM(t *testing.T) {
+	early := &model.VMRef{Name: "early"}
+	for name, hinder := range map[string]func(*fixture){
+		"an outage": func(f *fixture) { f.now = f.now.Add(100 * time.Second) },
+		"a stopped clock": func(f *fixture) {
+			f.now = f.now.Add(99 * time.Second)
+			f.must(apply.Command{Steady: model.SteadyReading{Clock: model.Offline}, Expire: &apply.Expire{}})
+			f.now = f.now.Add(time.Second)
+		},
+		"a suspension": func(f *fixture) {
+			f.change(change.Edit{SuspendTenant: &change.SuspendTenant{}})
+			f.serve(100 * time.Second)
+			f.change(change.Edit{ResumeTenant: &change.ResumeTenant{}})
+		},
+	} {
+		f := newFixture(t, 1, "10.0.0.0/24")
+		f.change(createVM("early"), createVM("soon"), createVM("late"), ttl("early", 60), ttl("soon", 129), ttl("late", 132), change.Edit{Cut: &change.Cut{VM: early}})
+		hinder(f)
+		f.change(change.Edit{Lift: &change.Lift{VM: early}})
+		f.serve(time.Second)
+		f.change(createVM("new"), ttl("new", 5))
+		f.expireAfter(time.Minute)
+		for vm, stays := range map[string]bool{"early": true, "soon": true, "late": false, "new": false} {
+			equal(t, "after "+name+", whether "+vm+" is only stopped", f.vm(vm) != nil && f.vm(vm).Stopped, stays)
+		}
+		equal(t, "VMs", f.VMCount(), 2)
+		checkIndexes(t, f.Live)
+	}
+}
+
+func TestAnIdleLeaderLogsNothingUntilATTLIsNear(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	set := f.change(createVM("job"), ttl("job", 3600)).Version
+	f.serve(59 * time.Minute)
+	equal(t, "the version", f.Ledger().Version(), set)
 }

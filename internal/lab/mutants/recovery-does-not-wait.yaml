@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/apply/recovery.go
     old: |
-      case from == nil || due > w.at:
+      if from != nil && due <= w.at {
     new: |
-      case from == nil:
+      if from != nil {

@@ -13,7 +13,7 @@ import (
 func addSafeguards(out *client.VM, c *frame.Caller, st *store.View, v *model.VM) {
 	out.Protected, out.Recovery = v.Safeguards.Protected, recoveryOf(st, v)
 	if v.Expires != 0 {
-		out.Expires, out.ExpiryOnlyStops = st.Calendar().Date(v.Expires).Time(), v.ExpiryDoubted
+		out.Expires, out.ExpiryOnlyStops = st.Calendar().Date(v.Expires).Time(), st.ExpiryOnlyStops(v)
 	}
 	if v.Safeguards.SnapshotEvery == 0 {
 		return

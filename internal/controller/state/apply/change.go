@@ -50,6 +50,9 @@ func (w *write) change(c *change.Change) *model.Error {
 	if len(quarantines) > 0 && len(ed.Quarantines) == 0 {
 		ed.Tenant.Lifted = w.version
 	}
+	if slices.ContainsFunc(quarantines, model.Suspends) && ed.Tenant.Suspension() == nil {
+		ed.Tenant.ResumedAt = w.at
+	}
 	if follows {
 		w.follow(c.Tenant)
 	}

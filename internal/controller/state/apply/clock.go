@@ -26,6 +26,9 @@ func (w *write) readClock(c *Command) {
 		k.Stopped = min(cmp.Or(k.Stopped, at), at)
 		return
 	}
+	if k.Stopped != 0 || w.EndsOutage(at) {
+		w.Settings().ServedSince = at
+	}
 	if k.Stopped != 0 {
 		w.restartRests(k.Stopped)
 		w.Settings().UnsettledAt = w.at

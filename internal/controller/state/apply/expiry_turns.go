@@ -23,7 +23,7 @@ type ExpiryTurns struct {
 	last id.Tenant
 }
 
-// Next returns the command to log now, or nil.
+// Next returns the command to log now, or nil. One that ends nothing shows that the cluster serves.
 func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
 	due := s.TenantsDue(now)
 	from, _ := slices.BinarySearch(due, x.last+1)
@@ -43,7 +43,7 @@ func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
 	}
 	if s.OwesLives() {
 		c.Committed = s.Ledger().Version()
-	} else if c.Blocks == nil && c.Groups == nil && c.VMs == nil {
+	} else if c.Blocks == nil && c.Groups == nil && c.VMs == nil && !s.OwesBeat(now) {
 		return nil
 	}
 	return c

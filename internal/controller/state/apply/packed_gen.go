@@ -286,7 +286,6 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 		b = appendPackedSetAPICertificate(b, &(*x.SetAPICertificate))
 	}
 	if has1&(1<<61) != 0 {
-		b = appendPackedRunSchedules(b, &(*x.RunSchedules))
 	}
 	if has1&(1<<62) != 0 {
 		b = appendPackedSignIn(b, &(*x.SignIn))
@@ -550,7 +549,6 @@ func readPackedCommand(r *pack.Reader, x *Command) {
 	}
 	if has1&(1<<61) != 0 {
 		x.RunSchedules = new(RunSchedules)
-		readPackedRunSchedules(r, &(*x.RunSchedules))
 	}
 	if has1&(1<<62) != 0 {
 		x.SignIn = new(SignIn)
@@ -2420,23 +2418,6 @@ func readPackedSetAPICertificate(r *pack.Reader, x *SetAPICertificate) {
 	if has1&(1<<0) != 0 {
 		x.Certificate = new(model.APICertificate)
 		readPackedModelAPICertificate(r, &(*x.Certificate))
-	}
-}
-
-func appendPackedRunSchedules(b []byte, x *RunSchedules) []byte {
-	var has1 uint64
-	has1 |= pack.Bit(x.Watched != 0, 0)
-	b = pack.AppendNumber(b, has1)
-	if has1&(1<<0) != 0 {
-		b = pack.AppendNumber(b, uint64(x.Watched))
-	}
-	return b
-}
-
-func readPackedRunSchedules(r *pack.Reader, x *RunSchedules) {
-	has1 := r.Mask(1)
-	if has1&(1<<0) != 0 {
-		x.Watched = model.Time(r.Number())
 	}
 }
 
@@ -6186,9 +6167,6 @@ var (
 		Certificate *model.APICertificate
 	}(SetAPICertificate{})
 	_ = struct {
-		Watched model.Time
-	}(RunSchedules{})
-	_ = struct {
 		Identity [32]byte
 		Age      time.Duration
 		Left     time.Duration
@@ -6449,4 +6427,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x92ff792c
+const PackedLayout = 0xcce2f165

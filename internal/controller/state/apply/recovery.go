@@ -96,7 +96,7 @@ func (w *write) awaitRecovery(v id.VM) {
 const recoveryRetry = 30 * time.Second
 
 // recoverOverdue recovers those of some VMs that have waited long enough. For each that it cannot, it returns the end of a sentence that says why.
-func (w *write) recoverOverdue(turns []*model.Schedule, watched bool) map[id.VM]string {
+func (w *write) recoverOverdue(turns []*model.Schedule) map[id.VM]string {
 	if w.WhyUnsettled() != "" {
 		w.Settings().UnsettledAt = w.at
 	}
@@ -108,11 +108,7 @@ func (w *write) recoverOverdue(turns []*model.Schedule, watched bool) map[id.VM]
 		}
 		v := w.VM(s.Tenant, model.VMRef{ID: s.VM})
 		from, obstacle := w.AutomaticRecoveryOf(v)
-		switch {
-		case from == nil || due > w.at:
-		case !watched:
-			obstacle = "the leading controller has yet to lead for 30 s with no pause, which gives hosts time to rejoin"
-		default:
+		if from != nil && due <= w.at {
 			placed := *v
 			placed.RecoverFrom(from)
 			if to := p.Choose(&placed, v.Host); to != 0 {

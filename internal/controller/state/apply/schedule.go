@@ -12,16 +12,7 @@ import (
 )
 
 // RunSchedules gives some schedules their turn, if that has come by the command's time. So a new leader needs to know nothing of the last one's.
-type RunSchedules struct {
-	// Watched, unless zero, is a time by which the leader had been able to hear hosts for a while.
-	// Without that, a host may only have had nobody to rejoin, so no VM is recovered.
-	Watched model.Time `cbor:"2,keyasint,omitempty"`
-}
-
-// hasWatched is false for a command that has waited out an outage or a suspend. It is logged first after that, when hosts are about to rejoin.
-func (c *RunSchedules) hasWatched(logged model.Time) bool {
-	return c.Watched != 0 && logged.Sub(c.Watched) <= timing.Lease
-}
+type RunSchedules struct{}
 
 const (
 	// SchedulesAtOnce bounds the work of one command.
@@ -30,9 +21,9 @@ const (
 	firstRetry, longestRetry = 10 * time.Second, 5 * time.Minute
 )
 
-func (w *write) runSchedules(c *RunSchedules) {
+func (w *write) runSchedules(*RunSchedules) {
 	turns := w.SchedulesToRun(w.at, SchedulesAtOnce)
-	unrecovered := w.recoverOverdue(turns, c.hasWatched(w.at))
+	unrecovered := w.recoverOverdue(turns)
 	for _, turn := range turns {
 		w.runSchedule(w.VM(turn.Tenant, model.VMRef{ID: turn.VM}), unrecovered[turn.VM])
 	}

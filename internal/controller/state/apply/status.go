@@ -80,7 +80,7 @@ func (w *write) rollOut(c *rollout.Command) {
 		w.touch(id.Fleet)
 	}
 	if outcome.Resumed {
-		w.Settings().UnsettledAt = w.at
+		w.Settings().UnsettledAt, w.Settings().ServedSince = w.at, w.at
 		for _, h := range w.HostsByName() {
 			w.unbindRestored(w.EditHost(h))
 			w.announceAbsence(w.HostEntry(h))

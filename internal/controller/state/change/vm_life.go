@@ -26,13 +26,13 @@ func checkLife(v *model.VM) *model.Error {
 }
 
 // EndVM deletes one of the tenant's VMs if its time was up by then. An extension that the log has first therefore saves it.
-// If a restore may have undone an extension, or a suspension refuses one, the VM is only stopped.
+// If its owner may have had no chance of that, the VM is only stopped.
 func (ed *Editor) EndVM(key id.VM, by model.Time) {
 	stored := ed.vm(key)
 	if stored == nil || stored.Due() == 0 || stored.Due() > by {
 		return
 	}
-	if !stored.ExpiryDoubted && !ed.suspended() {
+	if !ed.base.ExpiryOnlyStops(stored) {
 		_ = (*deleteVMEdit)(&model.VMRef{ID: key}).apply(ed) // It exists, and is not protected.
 		return
 	}

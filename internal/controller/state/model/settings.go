@@ -21,6 +21,8 @@ type Settings struct {
 	RemovedImages      [][32]byte      `cbor:"75,keyasint,omitempty"`  // the latest
 	// UnsettledAt is when something last ruled out automatic recoveries. Their waits count from then at the earliest.
 	UnsettledAt Time `cbor:"1340,keyasint,omitempty"`
+	// ServedSince is when the clock last started, a hold ended, or an outage that mattered to a timer.
+	ServedSince Time `cbor:"1341,keyasint,omitempty"`
 	// IdentitiesForgotten is when the last restore was. ForgetsIdentities says that the clock has yet to start after that, and to say so.
 	IdentitiesForgotten Time `cbor:"1360,keyasint,omitempty"`
 	ForgetsIdentities   bool `cbor:"1361,keyasint,omitempty"`

@@ -25,6 +25,8 @@ type Tenant struct {
 	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`
 	// Lifted is the version that last ended its quarantines, and so gave hosts its rules back.
 	Lifted id.Version `cbor:"60,keyasint,omitempty"`
+	// ResumedAt is when its last suspension ended.
+	ResumedAt Time `cbor:"1381,keyasint,omitempty"`
 	// ForgottenFailure is the newest of its failed operations that the state no longer keeps.
 	ForgottenFailure id.Version `cbor:"61,keyasint,omitempty"`
 	// PowerSweep is nil unless a suspension, a resumption or its deletion has VMs left to handle.

@@ -1,6 +1,12 @@
 package model
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// Grace is how long owners have to extend a ttl, and hosts to rejoin, once that has become possible again.
+const Grace = 30 * time.Second
 
 func ByOperator(q Quarantine) bool { return q.ByOperator }
 

@@ -75,7 +75,7 @@ func (s *View) WhyUnsettled() string {
 // RecoveryDue is when the wait ends of a VM that recovers by itself. It is zero for any other, and while its host is not lost.
 func (s *View) RecoveryDue(of *model.Schedule) model.Time {
 	if lost := s.hosts.Get(of.Host).LostAt; lost != 0 && of.RecoverAfter != 0 {
-		return max(lost, s.settings.UnsettledAt).Add(of.RecoverAfter.Duration())
+		return max(max(lost, s.settings.UnsettledAt).Add(of.RecoverAfter.Duration()), s.settings.ServedSince.Add(model.Grace))
 	}
 	return 0
 }

@@ -84,6 +84,7 @@ type tenancy struct {
 	blocksBySet    cow.Set[blockInSet]
 	groupAgenda    Agenda[ExpiringGroup]
 	vmAgenda       Agenda[ExpiringVM]
+	vmEnds         cow.Set[vmEnd]
 	// blockAgenda has the blocks that end at a time, and DatedBlocks has those that end at a date, by that date.
 	blockAgenda, datedBlocks Agenda[*model.Block]
 	owingBlocks              cow.Set[owingBlock]

@@ -58,8 +58,8 @@ func (w *world) endTasks() {
 	}
 }
 
-func (w *world) safeguard(v *model.VM, p change.SafeguardsPatch) {
-	w.edit(v, "safeguard", change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: v.ID}, Safeguards: &p}})
+func (w *world) safeguard(v *model.VM, p change.SafeguardsPatch) (accepted bool) {
+	return w.edit(v, "safeguard", change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{ID: v.ID}, Safeguards: &p}})
 }
 
 // scheduleOne keeps few snapshots, so that pruning meets the other requests.
@@ -83,11 +83,21 @@ func (w *world) holdASnapshot() {
 	}
 }
 
-// runSchedules lets some time pass first.
+// runSchedules lets some time pass first, in which the cluster serves.
 func (w *world) runSchedules(after time.Duration) {
-	w.now = w.now.Add(after)
+	w.serve(after)
 	if w.log.SchedulesToRun(model.TimeOf(w.now), 1) != nil {
-		w.apply(apply.Command{RunSchedules: &apply.RunSchedules{Watched: model.TimeOf(w.now)}})
+		w.apply(apply.Command{RunSchedules: &apply.RunSchedules{}})
+	}
+}
+
+// serve has the leader show that there is no outage.
+func (w *world) serve(d time.Duration) {
+	for end := w.now.Add(d); w.now.Before(end); {
+		w.now = w.now.Add(min(end.Sub(w.now), longestFailover))
+		if c := new(apply.ExpiryTurns).Next(w.log.View, model.TimeOf(w.now)); c != nil {
+			w.apply(apply.Command{Expire: c})
+		}
 	}
 }
 

@@ -43,6 +43,10 @@ func TestEveryDrainEnds(t *testing.T) {
 	playSeeds(t, RunWithDrains, *seeds/8, []string{"asked: take a floating address", "a guest goes on at its target", "done: maintenance"})
 }
 
+func TestTTLsKeepTheirPromises(t *testing.T) {
+	playSeeds(t, RunWithLives, *seeds/2, []string{"a ttl deletes its VM", "a ttl stops its VM", "an outage", "the clock stops", "asked: resume", "asked: lift"})
+}
+
 func TestRestoresKeepToTheLastSwitch(t *testing.T) {
 	playSeeds(t, RunWithSwitches, *seeds, []string{
 		"a restore holds a VM", "asked: accept a disk", "asked: import a later disk", "asked: delete a kept disk", "note switches: the folder is read-only",
