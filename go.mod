@@ -52,6 +52,7 @@ require (
 	github.com/dchest/siphash v1.2.3
 	github.com/diskfs/go-diskfs v1.9.6
 	github.com/google/uuid v1.6.0
+	github.com/hanwen/go-fuse/v2 v2.12.1
 	github.com/miekg/dns v1.1.73
 	github.com/minio/minio-go/v7 v7.4.1
 	github.com/moby/sys/mountinfo v0.8.1

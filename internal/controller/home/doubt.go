@@ -6,9 +6,8 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
 // doubtFile is beside the data folder, so that it outlasts that being moved aside.
@@ -16,7 +15,7 @@ const doubtFile = "doubted"
 
 // SaveDoubt notes a version up to which this controller may have given hosts wrong tables.
 func (c *Controller) SaveDoubt(v id.Version) error {
-	return renameio.WriteFile(c.Path(doubtFile), strconv.AppendUint(nil, uint64(v), 10), 0o600)
+	return settings.WriteFile(c.Path(doubtFile), strconv.AppendUint(nil, uint64(v), 10))
 }
 
 // Doubt returns what SaveDoubt last noted, or zero.
