@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build bridge check test test-bridge test-race test-alone test-simulations test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
+.PHONY: build bridge check test test-bridge test-race test-alone test-simulations test-excess test-qemu test-new-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -66,6 +66,14 @@ GUEST_TEST = go test -count 1 -timeout 20m -exec 'unshare --pid --mount-proc --k
 test-qemu: build bin/guest.qcow2
 	printf '%s\n' $(QEMU_TESTS) | $(GUEST_ENV) xargs -L 1 -P 5 $(GUEST_TEST) ./internal/host/vm/qemu
 	$(GUEST_ENV) $(GUEST_TEST) -run InABrowser ./internal/controller/console
+
+# The same guests under the QEMU of Debian's backports. Each runs as a user of its own, who may not reach the checkout, so they get a copy.
+test-new-qemu: build bin/guest.qcow2 bin/new-qemu
+	programs=$$(mktemp -d -p /var/tmp) && trap 'rm -rf $$programs' EXIT && cp -a bin/new-qemu/. $$programs && chmod 755 $$programs && \
+		printf '%s\n' $(QEMU_TESTS) | PATH="$$programs/usr/bin:$$PATH" $(GUEST_ENV) xargs -L 1 -P 5 $(GUEST_TEST) ./internal/host/vm/qemu
+
+bin/new-qemu: scripts/unpack-backported-qemu.sh
+	$< $@
 
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 	internal/host/vm/qemu/testdata/build-guest.sh $@

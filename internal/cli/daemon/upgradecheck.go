@@ -85,7 +85,8 @@ func upgradeCheckCommand() *cobra.Command {
 		Short: "Name what the upgrade to this release would break on this host",
 		Long: "Name what the upgrade to this release would break on this host, and fail if there is anything. On a host of a release\n" +
 			"before 0.4.0, that includes the ports and the private networks that it would cut off.\n" +
-			"Run it as root, beside the old agent, with the flags that the new agent will have. It changes nothing.",
+			"Run it as root, beside the old agent, with the flags that the new agent will have.\n" +
+			"It changes nothing, and tries QEMU on blank disks in a temporary folder.",
 		Example: "  palisade upgrade-check --open 10.20.0.0/16 --host-ports 27017",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -117,6 +118,9 @@ func upgradeCheckCommand() *cobra.Command {
 				return err
 			}
 			f.checkStore(qemuDir(dir))
+			if err := qemu.TryStart(cmd.Context(), dir); err != nil {
+				f.problem("it could start or renew no guest: %v", err)
+			}
 			return f.report(cmd.OutOrStdout(), name)
 		},
 	}

@@ -209,7 +209,25 @@ func lockedDisk(dir string) string {
 	return ""
 }
 
-// isLocked looks for the locks that QEMU keeps on each image that it has open.
+// livingGuest returns a VM in dir whose QEMU lives, even one of an earlier release that has not locked its layer.
+// No agent may have the store open, since the test takes the lock for a moment.
+func livingGuest(dir string) string {
+	locks, _ := fs.Glob(os.DirFS(GuestsDir(dir)), "*/"+AliveFile) // The pattern is sound.
+	for _, lock := range locks {
+		file, err := os.Open(filepath.Join(GuestsDir(dir), lock))
+		if err != nil {
+			continue
+		}
+		err = cmp.Or(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.Flock(int(file.Fd()), unix.LOCK_UN))
+		file.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return filepath.Dir(lock)
+		}
+	}
+	return ""
+}
+
+// isLocked looks for the lock of OpenLayer, and for those that QEMU keeps on each image that it has open.
 func isLocked(path string) bool {
 	file, err := os.Open(path)
 	if err != nil {

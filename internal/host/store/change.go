@@ -28,21 +28,26 @@ func (s *Store) Stage(spec vm.DiskSpec) (*Disk, error) {
 	if d, err := s.find(spec.ID); !errors.Is(err, ErrAbsent) {
 		return d, err
 	}
-	if store, _, err := readIdentity(s.dir); store == 0 {
+	if store, _, err := s.identity(); store == 0 {
 		return nil, cmp.Or(err, errors.New("the host's store has gone"))
 	}
 	d := &Disk{
-		Dir: filepath.Join(s.dir, pendingDir, spec.ID.String()), manifest: manifest{Blank: true}, listed: true,
+		Dir: filepath.Join(s.dir, pendingDir, spec.ID.String()), manifest: manifest{Blank: true}, listed: true, unconfirmed: s.unconfirmed,
 		Folder: vm.Folder{Disk: spec.ID, Tenant: spec.Tenant, VM: spec.VM, Blank: true},
 	}
-	err := os.MkdirAll(d.Dir, 0o700)
+	err := cmp.Or(os.RemoveAll(d.Dir), os.MkdirAll(filepath.Dir(d.Dir), 0o700), MakeLayersDir(d.Dir))
 	if err == nil {
 		err = d.save()
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(d.Dir))
 	}
-	return d, s.move(d, s.detachedPath(d))
+	if s.unconfirmed.has(factFolder, d.Disk) { // It is blank, or it would have been found.
+		if err := os.RemoveAll(s.detachedPath(d)); err != nil {
+			return nil, err
+		}
+	}
+	return d, s.unconfirmed.change(factFolder, d.Disk, 0, func() error { return s.move(d, s.detachedPath(d)) })
 }
 
 // move renames a folder durably. An empty folder is no disk, and gives way.
@@ -95,11 +100,13 @@ func (s *Store) Label(disk id.Disk, image string) (*Disk, error) {
 	return d, d.save()
 }
 
-// Complete is the second step, after which the disk counts as whole. The caller has synced all that was written since the first.
+// Complete is the second step. The disk counts as whole only if it succeeds. The caller has synced all that was written since the first.
 func (s *Store) Complete(d *Disk) error {
 	s.mu.Lock() // A survey that has read the blank folder's manifest must not go on to find the layer.
 	defer s.mu.Unlock()
-	return errors.Join(os.Rename(d.Path(IncomingFile), d.Path(LayerFile)), s.syncDir(d.Dir))
+	return s.unconfirmed.change(factLayer, d.Disk, 0, func() error {
+		return errors.Join(os.Rename(d.Path(IncomingFile), d.Path(LayerFile)), s.syncDir(d.Dir))
+	})
 }
 
 // Settle is the last step, after which the folder would not count as blank even if it lost its layer.
@@ -122,14 +129,22 @@ func (d *Disk) Advance() error {
 	if d.Damage != "" {
 		return errors.New(d.Damage)
 	}
-	err := writeMark(d.Path(LayerFile), mark{d.Disk, d.Generation + 1})
+	layer, err := readHeader(d.Path(LayerFile))
+	if err != nil {
+		return err
+	}
+	was, next := layer.mark.generation, d.Generation+1
+	if d.unconfirmed.has(factGeneration, d.Disk) && !d.IsOld() { // A copy may have the generation that was never confirmed.
+		next = max(next, was+1)
+	}
+	err = d.unconfirmed.change(factGeneration, d.Disk, was, func() error { return writeMark(d.Path(LayerFile), mark{d.Disk, next}) })
 	switch {
 	case errors.Is(err, errNoPlace) && d.manifest.Unmarked:
 		return nil
 	case err != nil:
 		return err
 	}
-	d.Generation++
+	d.Generation = next
 	if !d.manifest.Blank && !d.manifest.Unmarked {
 		return nil
 	}
@@ -207,5 +222,8 @@ func (s *Store) Delete(disk id.Disk) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return errors.Join(os.RemoveAll(d.Dir), s.syncDir(filepath.Dir(d.Dir)))
+	if err := errors.Join(os.RemoveAll(d.Dir), s.syncDir(filepath.Dir(d.Dir))); err != nil {
+		return err
+	}
+	return s.unconfirmed.forget(disk, factGeneration, factFolder, factLayer, factRescue)
 }

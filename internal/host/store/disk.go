@@ -25,6 +25,8 @@ const (
 	BaseFile = "base"
 	// IncomingFile is where a layer is written until Commit takes it.
 	IncomingFile = "incoming.qcow2"
+	// AliveFile has a lock that every release's agent hands to the guest's QEMU.
+	AliveFile = "alive"
 )
 
 // manifest says what a folder is. The disk's generation is in the layer's own header, so that it stays with the data.
@@ -57,7 +59,8 @@ type Disk struct {
 	// listed says that the folder has its manifest. Otherwise that was worked out from its other files.
 	listed bool
 	// unread is why that manifest could not be read. It may be sound, and must not be replaced.
-	unread error
+	unread      error
+	unconfirmed unconfirmed
 }
 
 // Path is that of a file in its folder.
@@ -139,6 +142,7 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 		return nil, nil
 	}
 	d := &Disk{Dir: filepath.Join(s.dir, parent, name), seenAt: filepath.Join(s.place, parent, name), Folder: vm.Folder{VM: vmID, Attached: parent == guestsDir}}
+	d.unconfirmed = s.unconfirmed
 	if info, err := os.Stat(d.Dir); err == nil && !info.IsDir() {
 		return nil, nil
 	}
@@ -152,7 +156,9 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 	} else if found, err := d.inferManifest(); !found {
 		return nil, err
 	}
-	d.inspect()
+	if d.inspect(); d.Blank && s.unconfirmed.has(factFolder, d.Disk) {
+		return nil, nil
+	}
 	d.InRun = !missing(d.Path(runLink)) || !missing(d.Path(runningFile))
 	if err := d.readRescue(); err != nil {
 		d.Damage = unreadable(rescueFile, err)
@@ -213,6 +219,9 @@ func (d *Disk) inspect() {
 		}
 	}
 	layer, err := readHeader(d.Path(LayerFile))
+	if d.manifest.Blank && d.unconfirmed.has(factLayer, d.Disk) {
+		err = fs.ErrNotExist
+	}
 	switch {
 	case d.isDisplaced():
 		d.Damage = displaced
@@ -227,7 +236,7 @@ func (d *Disk) inspect() {
 	case err != nil:
 		d.Damage = unreadable(LayerFile, err)
 	case layer.mark.disk == d.Disk:
-		d.Generation = layer.mark.generation
+		d.Generation = d.unconfirmed.confirmed(d.Disk, layer.mark.generation)
 	case layer.mark.disk != 0 || !d.manifest.Unmarked:
 		d.Damage = "its file " + LayerFile + " was replaced by one that Palisade did not make for it"
 	}

@@ -49,7 +49,7 @@ func (s *Store) raise() error {
 	_ = settings.Read(s.owedPath(), format, &owed) // As a rule there is none.
 	was := s.readHighest()
 	raised := identity{format, store.String(), max(generation+1, was.Generation+1, owed.Generation)}
-	if err := writeIn(s.dir, identityFile, raised); err != nil {
+	if err := s.writeIdentity(store, generation, raised.Generation); err != nil {
 		return err
 	}
 	now := highest{raised, map[string]vm.Generation{}}
@@ -100,7 +100,7 @@ func (s *Store) overtake(replaced vm.StoreSpec) error {
 	s.raisedIn = nil
 	noted := s.readHighest()
 	known := max(replaced.Generation, noted.Generation)
-	store, generation, _ := readIdentity(s.dir) // The survey reports that error.
+	store, generation, _ := s.identity() // The survey reports that error.
 	if store == 0 || store == replaced.ID && generation >= known || generation >= known+lead {
 		return nil
 	}
@@ -109,7 +109,7 @@ func (s *Store) overtake(replaced vm.StoreSpec) error {
 		err = s.condemn(disks, func(d *Disk) bool { return d.InRun && d.Damage == "" && !s.runs(d) })
 	}
 	ahead := identity{format, store.String(), known + lead}
-	if err == nil && writeIn(s.dir, identityFile, ahead) == nil {
+	if err == nil && s.writeIdentity(store, generation, ahead.Generation) == nil {
 		return nil
 	}
 	// A store that takes no writes must not keep its VMs from leaving, so it counts as it is.

@@ -30,7 +30,7 @@ func OpenSealed(place string) (*Store, error) {
 		return nil, err
 	}
 	s := Open(place)
-	s.keeper = &keeper{seal: seal}
+	s.keeper, s.unconfirmed = &keeper{seal: seal}, unconfirmed(filepath.Join(filepath.Dir(seal.pin), "unconfirmed"))
 	if s.keeper.fd, err = seal.openVoid(); err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ func readHeader(path string) (header, error) {
 }
 
 // writeMark returns once the mark, and all else in the file, would survive a power cut. No guest may be writing to the file.
-// All else is synced first, since a survey may report the mark as soon as it is written.
+// All else is synced first, since the mark vouches for that.
 func writeMark(path string, m mark) error {
 	if err := syncFile(path); err != nil {
 		return err

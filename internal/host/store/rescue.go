@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -33,15 +34,15 @@ func (d *Disk) readRescue() error {
 	if isUnread(err) {
 		return err
 	}
-	if err != nil {
-		saved.ID = vm.UnfinishedRescue
+	if err != nil || d.unconfirmed.has(factRescue, d.Disk) {
+		saved.RescueDisk = vm.RescueDisk{ID: vm.UnfinishedRescue}
 	}
 	d.Rescue = saved.RescueDisk
 	return nil
 }
 
 // BeginRescue makes the empty folder of a rescue disk.
-func (d *Disk) BeginRescue() error { return os.Mkdir(d.Path(rescueDir), 0o700) }
+func (d *Disk) BeginRescue() error { return MakeLayersDir(d.Path(rescueDir)) }
 
 // CommitRescue follows once that has its files. The sizes are those of the disk and of its image's file.
 func (d *Disk) CommitRescue(rescue vm.RescueID, size, baseLength int64) error {
@@ -49,7 +50,9 @@ func (d *Disk) CommitRescue(rescue vm.RescueID, size, baseLength int64) error {
 		return err
 	}
 	made := vm.RescueDisk{ID: rescue, SizeMiB: toMiB(uint64(size)), BaseMiB: toMiB(uint64(baseLength))}
-	return writeIn(d.Path(rescueDir), rescueFile, rescueManifest{format, made})
+	return d.unconfirmed.change(factRescue, d.Disk, 0, func() error {
+		return errors.Join(fsync.Dir(d.Dir), writeIn(d.Path(rescueDir), rescueFile, rescueManifest{format, made}))
+	})
 }
 
 // DropRescue deletes its VM's rescue disk, if there is one.

@@ -46,7 +46,7 @@ func Unseal(place string) error {
 	} else if err != nil {
 		return err
 	}
-	if busy := lockedDisk(s.pin); busy != "" {
+	if busy := cmp.Or(lockedDisk(s.pin), livingGuest(s.pin)); busy != "" {
 		return fmt.Errorf("the store stays sealed, since %s runs in it", busy)
 	}
 	return s.lift()

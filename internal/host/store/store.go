@@ -10,7 +10,7 @@
 //	trial                      a byte that is written now and then, to see that the store takes it
 //	beat                       a count that rises while guests run
 //
-// Each method leaves the folder in a state that the next agent understands, whenever the power is cut.
+// Each method leaves the folder in a state that the next agent understands, whenever the power is cut. A survey reports only what a sync has confirmed.
 package store
 
 import (
@@ -47,9 +47,10 @@ const (
 // Store is a folder of disks. Its methods may run at the same time, for different disks.
 type Store struct {
 	// place is the path at which the operator sees the store, and dir is Dir.
-	place, dir string
-	syncDir    func(string) error
-	notebook   notebook
+	place, dir  string
+	syncDir     func(string) error
+	notebook    notebook
+	unconfirmed unconfirmed
 
 	// mu is held while folders are listed, renamed or given a manifest, so that no survey misses one.
 	mu sync.Mutex
@@ -116,6 +117,26 @@ func readIdentity(dir string) (id.Store, vm.Generation, error) {
 	return store, saved.Generation, nil
 }
 
+// identity is readIdentity for what has been confirmed.
+func (s *Store) identity() (id.Store, vm.Generation, error) {
+	store, read, err := readIdentity(s.dir)
+	generation := s.unconfirmed.confirmed(store, read)
+	if generation == 0 && read != 0 {
+		return 0, 0, err
+	}
+	return store, generation, err
+}
+
+func (s *Store) writeIdentity(store id.Store, was, now vm.Generation) error {
+	return s.unconfirmed.change(factGeneration, store, was, func() error {
+		err := writeIn(s.dir, identityFile, identity{format, store.String(), now})
+		if err != nil || was != 0 {
+			return err
+		}
+		return s.syncDir(filepath.Dir(s.place))
+	})
+}
+
 // Create makes the store of a host that enrols, unless dir is one already, and returns its id.
 // It returns zero for the folder of an earlier release, which the agent adopts once the log has told it of the disks there.
 func Create(dir string) (id.Store, error) {
@@ -134,8 +155,7 @@ func (s *Store) create() (id.Store, error) {
 		return 0, err
 	}
 	store := id.Store(randomID())
-	err := writeIn(s.dir, identityFile, identity{format, store.String(), 1})
-	return store, errors.Join(err, s.syncDir(filepath.Dir(s.place)))
+	return store, s.writeIdentity(store, 0, 1)
 }
 
 // randomID is odd, as the ids of stores and disks are.
@@ -194,7 +214,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		}
 	}
 	known := s.readHighest() // It is written last, so it is read first.
-	store, generation, identityErr := readIdentity(s.dir)
+	store, generation, identityErr := s.identity()
 	if generation < known.Generation { // Even if that was another store's, which a restored log may have forgotten.
 		generation = 0
 	}

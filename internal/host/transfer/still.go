@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
@@ -71,21 +69,18 @@ func (d *stillDisk) close() {
 	d.base.Close()
 }
 
-// qemuWriteLock is the byte that QEMU locks in a file for as long as it may write to it.
-const qemuWriteLock = 101
-
 // confirm fails if the file has changed since it was opened, or if a QEMU may change it.
 // Each boot changes a layer before its QEMU starts, since it raises the generation in the header.
 func (f stillFile) confirm() error {
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: qemuWriteLock, Len: 1}
-	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
+	written, err := store.HasWriter(f.File)
+	if err != nil {
 		return err
 	}
 	now, err := f.Stat()
 	if err != nil {
 		return err
 	}
-	if lock.Type != unix.F_UNLCK || !now.ModTime().Equal(f.opened.ModTime()) || now.Size() != f.opened.Size() {
+	if written || !now.ModTime().Equal(f.opened.ModTime()) || now.Size() != f.opened.Size() {
 		return errInUse
 	}
 	return nil

@@ -45,7 +45,7 @@ func (s *Service) upload(x *exchange, request bulk.UploadRequest) error {
 	if err := os.Mkdir(s.UploadsDir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if err := os.Mkdir(path+unfinished, 0o700); err != nil {
+	if err := store.MakeLayersDir(path + unfinished); err != nil {
 		return err
 	}
 	result, disk, err := s.unpack(x, request, path+unfinished)

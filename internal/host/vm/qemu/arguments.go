@@ -47,16 +47,19 @@ func systemUUID(spec vm.Spec) uuid.UUID {
 // The disks are a graph that is spelt out in full, so QEMU probes no format and
 // follows no file name that an image may hold.
 // Any write that fails pauses the guest. By default only ENOSPC would, and a quota gives EDQUOT.
-// Layers pass by the host's cache, which may drop what it has failed to write back, so that QEMU would fail every later flush.
+// Where that is safe, layers pass by the host's cache, which may drop what it has failed to write back, so that QEMU would fail every later flush.
+// direct has the descriptors that are open for that, since QEMU takes a descriptor only if its O_DIRECT is as the node asks.
 // Images stay in it, where guests share them.
-func arguments(spec vm.Spec, base baseFormat, m model) []string {
+func arguments(spec vm.Spec, base baseFormat, m model, direct map[int]bool) []string {
 	mac := spec.ID.MAC()
 	node := func(name string, fd int, options string) string {
 		return fmt.Sprintf(`{"node-name":%q,%s,"file":{"driver":"file","filename":"/dev/fdset/%d"}}`, name, options, fd)
 	}
 	const readOnlyRaw = `"driver":"raw","read-only":true`
 	const readOnlyQcow2 = `"driver":"qcow2","read-only":true,"backing":null`
-	layerOn := fmt.Sprintf(`"driver":"qcow2","discard":"unmap","cache":{"direct":%t},"backing":`, !m.cached)
+	layer := func(name string, fd int, backing string) string {
+		return node(name, fd, fmt.Sprintf(`"driver":"qcow2","discard":"unmap","cache":{"direct":%t},"backing":%s`, direct[fd], backing))
+	}
 	bootNode := diskNode
 	if spec.Rescue != nil {
 		bootNode = rescueNode
@@ -93,9 +96,9 @@ func arguments(spec vm.Spec, base baseFormat, m model) []string {
 	if base != noBase {
 		args, passed = append(args, "-blockdev", node("base", baseFD, baseOptions)), append(passed, baseFD)
 	}
-	args = append(args, "-blockdev", node(diskNode, diskFD, layerOn+backing))
+	args = append(args, "-blockdev", layer(diskNode, diskFD, backing))
 	if spec.Rescue != nil {
-		args = append(args, "-blockdev", node("rescue-base", rescueBaseFD, readOnlyQcow2), "-blockdev", node(rescueNode, rescueFD, layerOn+`"rescue-base"`))
+		args = append(args, "-blockdev", node("rescue-base", rescueBaseFD, readOnlyQcow2), "-blockdev", layer(rescueNode, rescueFD, `"rescue-base"`))
 		args, passed = append(args, rescueArguments(spec.Rescue)...), append(passed, rescueBaseFD, rescueFD)
 	}
 	for _, fd := range passed {

@@ -99,10 +99,10 @@ func (a *arriving) run(ctx context.Context) error {
 	if a.driver.shuttingDown() {
 		return errTargetShutdown
 	}
-	a.whole = true
 	if err := a.driver.store.Complete(a.staged); err != nil {
 		return err
 	}
+	a.whole = true
 	err = cmp.Or(a.link.Send(synced{}), a.link.Receive(new(givenUp)))
 	if err == nil { // The link ends now, so the rest is bounded only by the driver's life.
 		err = errors.Join(a.driver.Resume(a.driver.ctx, a.id), a.driver.store.Decide(a.staged, vm.Verdict{On: a.spec.ID, Left: true}))

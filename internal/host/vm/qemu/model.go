@@ -24,8 +24,6 @@ type model struct {
 	incoming bool
 	// memoryInFile is for the interimEdition.
 	memoryInFile bool
-	// cached says that the store's file system lacks O_DIRECT.
-	cached bool
 }
 
 func (m model) memoryKiB(spec vm.Spec) int { return int(spec.MemoryMB)<<10 + m.accel.oddKiB }

@@ -20,7 +20,7 @@ func TestTenantsTextStaysOffTheCommandLine(t *testing.T) {
 	wordy := plain
 	wordy.Name, wordy.UserData, wordy.SSHKeys = "a,b=c", "-S", []string{"key"}
 	wordy.Image = &vm.Image{URL: "x,y", SHA256: "z"}
-	if got := arguments(wordy, qcow2Base, model{accel: emulation, machine: newestMachine, cpu: "max"}); !slices.Equal(got, arguments(plain, qcow2Base, model{accel: emulation, machine: newestMachine, cpu: "max"})) {
+	if got := arguments(wordy, qcow2Base, model{accel: emulation, machine: newestMachine, cpu: "max"}, nil); !slices.Equal(got, arguments(plain, qcow2Base, model{accel: emulation, machine: newestMachine, cpu: "max"}, nil)) {
 		t.Errorf("the arguments depend on the text: %q", got)
 	}
 }

@@ -39,14 +39,19 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model, provide func(fd 
 		}
 	}()
 	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	m.cached = lacksDirectIO(disk.Path(m.layer))
-	cmd := exec.Command(cmp.Or(g.driver.cfg.emulator, emulator), arguments(spec, base, m)...)
+	direct := map[int]bool{}
+	keepLayer := func(fd int, path string) *os.File {
+		file, isDirect, err := store.OpenLayer(path)
+		direct[fd] = isDirect
+		return keep(file, err)
+	}
+	cmd := exec.Command(cmp.Or(g.driver.cfg.emulator, emulator))
 	cmd.Dir, cmd.Env = "/", []string{editionVariable + edition}
 	console := keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	errorLog := keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = keep(serial.MakeInput(g.dir)), console, errorLog
 	cmd.ExtraFiles = []*os.File{
-		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layer), os.O_RDWR, 0)),
+		diskFD - 3:    keepLayer(diskFD, disk.Path(m.layer)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
 		tapFD - 3:     keep(provide(tapFD)),
 		monitorFD - 3: keep(provide(monitorFD)),
@@ -57,7 +62,7 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model, provide func(fd 
 		cmd.Env, cmd.ExtraFiles[memoryFD-3] = []string{editionVariable + interimEdition}, keep(g.createMemoryFile(m.memoryKiB(spec)<<10))
 	}
 	if spec.Rescue != nil {
-		cmd.ExtraFiles = append(cmd.ExtraFiles, keep(os.Open(disk.RescuePath(store.BaseFile))), keep(os.OpenFile(disk.RescuePath(store.LayerFile), os.O_RDWR, 0)))
+		cmd.ExtraFiles = append(cmd.ExtraFiles, keep(os.Open(disk.RescuePath(store.BaseFile))), keepLayer(rescueFD, disk.RescuePath(store.LayerFile)))
 	}
 	if base != noBase {
 		cmd.ExtraFiles[baseFD-3] = keep(os.Open(disk.Path(store.BaseFile)))
@@ -65,6 +70,7 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model, provide func(fd 
 	if err != nil {
 		return 0, err
 	}
+	cmd.Args = append(cmd.Args, arguments(spec, base, m, direct)...)
 	uid := g.record.Load().UID
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Setsid:     true,
@@ -94,13 +100,6 @@ func (g *guest) afresh(spec vm.Spec) func(fd int) (*os.File, error) {
 		}
 		return lockFile(g.path(aliveFile), os.O_CREATE, errors.New("another QEMU has the guest's disk"))
 	}
-}
-
-// lacksDirectIO reports whether a file's file system refuses O_DIRECT, as tmpfs does before Linux 6.6.
-func lacksDirectIO(path string) bool {
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
-	file.Close()
-	return errors.Is(err, unix.EINVAL)
 }
 
 // lockFile fails with taken if another has the lock.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/serial"
 )
 
@@ -21,7 +22,7 @@ const (
 	seedFile    = "seed.iso"
 	consoleFile = serial.LogFile
 	errorsFile  = "qemu.log"
-	aliveFile   = "alive" // locked for as long as QEMU lives
+	aliveFile   = store.AliveFile
 )
 
 const recordFormat = 1

@@ -103,6 +103,6 @@ func (g *guest) followProcess() {
 		return
 	}
 	g.followed, g.edition = qemu.pid, qemu.edition()
-	g.outdated.Store(g.edition != edition)
+	g.outdated.Store(g.edition != edition || qemu.bypassesUnsafely())
 	g.note(func(r *record) { r.PID = qemu.pid })
 }

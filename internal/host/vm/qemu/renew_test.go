@@ -20,6 +20,7 @@ import (
 
 // olderRelease stands in for QEMU. While it has the file `older`, it starts that as 0.3.1 did: with no edition, no pause on a failed
 // write, the host's cache, and suspend. `plainer` takes a feature from that CPU, and with `broken` it starts none.
+// With `direct` it opens every layer with O_DIRECT, as 0.6.0 did, and with `lockless` QEMU takes no locks, as if it could not open /dev/null.
 // packaging/test/upgrade.sh renews the real releases' guests.
 type olderRelease struct {
 	t   *testing.T
@@ -34,12 +35,16 @@ func newOlderRelease(t *testing.T) olderRelease {
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	wrapper := fmt.Sprintf(`#!/bin/bash
 [ ! -e %[1]s/broken ] || { echo broken on purpose >&2; exit 1; }
+layers() { /usr/bin/perl -MFcntl -e 'for (@ARGV[1, 2]) { open(F, "+<&", $_) and fcntl(F, F_SETFL, $ARGV[0] + 0) }' "$1" %[3]d %[4]d; }
+[ ! -e %[1]s/direct ] || { layers %[5]d; set -- "${@/\"direct\":false/\"direct\":true}"; }
+[ ! -e %[1]s/lockless ] || set -- "${@/\"driver\":\"file\"/\"driver\":\"file\",\"locking\":\"off\"}"
 if [ -e %[1]s/older ]; then
+	layers 0
 	unset PALISADE_EDITION
 	set -- "${@/werror=stop,/}"; set -- "${@/\"direct\":true/\"direct\":false}"; set -- "${@/disable_s3=1/disable_s3=0}"
 	[ ! -e %[1]s/plainer ] || set -- "$@" -cpu max,avx2=off
 fi
-exec %[2]s "$@"`, dir, installed)
+exec %[2]s "$@"`, dir, installed, diskFD, rescueFD, unix.O_DIRECT)
 	must(t, errors.Join(os.Chmod(dir, 0o755), os.WriteFile(filepath.Join(dir, emulator), []byte(wrapper), 0o755)))
 	o := olderRelease{t, dir}
 	o.set("older", true)

@@ -18,21 +18,25 @@ import (
 
 // createTap puts a tap device behind the filter. It lasts as long as a process has the file open.
 func createTap(n driver.Network, spec vm.Spec) (file *os.File, err error) {
-	err = n.Plug(spec, func(name string) error {
-		tap := &netlink.Tuntap{
-			LinkAttrs:  netlink.LinkAttrs{Name: name},
-			Mode:       netlink.TUNTAP_MODE_TAP,
-			Flags:      netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR | netlink.TUNTAP_TUN_EXCL,
-			NonPersist: true,
-			Queues:     1,
-		}
-		if err := netlink.LinkAdd(tap); err != nil {
-			return fmt.Errorf("creating the tap device: %w", err)
-		}
-		file = tap.Fds[0]
-		return nil
+	err = n.Plug(spec, func(name string) (err error) {
+		file, err = addTap(name)
+		return err
 	})
 	return file, err
+}
+
+func addTap(name string) (*os.File, error) {
+	tap := &netlink.Tuntap{
+		LinkAttrs:  netlink.LinkAttrs{Name: name},
+		Mode:       netlink.TUNTAP_MODE_TAP,
+		Flags:      netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR | netlink.TUNTAP_TUN_EXCL,
+		NonPersist: true,
+		Queues:     1,
+	}
+	if err := netlink.LinkAdd(tap); err != nil {
+		return nil, fmt.Errorf("creating the tap device: %w", err)
+	}
+	return tap.Fds[0], nil
 }
 
 // killTapHolder ends a QEMU whose folder has gone from under it, with its lock and its monitor. Only its tap still tells it.
