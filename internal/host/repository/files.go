@@ -64,6 +64,7 @@ func (f *files) create(name string) (file *os.File, err error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
+		f.durable.Clear() // A folder that is made again has a new name to sync.
 		if err := f.root.MkdirAll(path.Dir(name), 0o700); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
