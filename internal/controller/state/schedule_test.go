@@ -177,15 +177,14 @@ func TestATokenThatMayNotDeleteSnapshotsCannotHaveAScheduleDoSo(t *testing.T) {
 			return c
 		}
 	}
-	every := func(seconds int) change.Edit { return safeguard("db", change.SafeguardsPatch{SnapshotEvery: &seconds}) }
 	deployer, keeper := as(model.TaskVM|model.TaskSnapshotCreate), as(model.TaskVM|model.TaskSnapshot)
 	f.takeSnapshot("by-hand")
 	f.must(deployer(hourly("db", 3)))
 	f.save("db")
 	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
-	f.refused(deployer(every(60)), model.CodeForbidden, "allows snapshot")
-	f.refused(deployer(every(3601)), model.CodeForbidden, "allows snapshot") // Each new interval begins with a snapshot.
-	for _, harmless := range []change.Edit{hourly("db", 3), hourly("db", 30), protect("db", true), every(0)} {
+	f.refused(deployer(every("db", 60)), model.CodeForbidden, "allows snapshot")
+	f.refused(deployer(every("db", 3601)), model.CodeForbidden, "allows snapshot") // A new interval has its own times.
+	for _, harmless := range []change.Edit{hourly("db", 3), hourly("db", 30), protect("db", true), every("db", 0)} {
 		f.must(deployer(harmless))
 	}
 	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
@@ -223,4 +222,106 @@ func TestAScheduleFromABackupPrunesNothingUntilItsKeepIsGivenAgain(t *testing.T)
 	f.change(again)
 	last := f.save("db")
 	equal(t, "what is kept once its owner has said so", fmt.Sprint(f.saved("db")), fmt.Sprint([]string{last}))
+}
+
+func every(name string, seconds int) change.Edit {
+	return safeguard(name, change.SafeguardsPatch{SnapshotEvery: &seconds})
+}
+
+// fullHistory has a daily schedule that keeps three, and has just taken its fifth.
+func fullHistory(t *testing.T) (f *fixture, kept string) {
+	f = snapshotFixture(t)
+	f.change(every("db", 86400), safeguard("db", change.SafeguardsPatch{Keep: new(3)}))
+	for range 5 {
+		f.save("db")
+	}
+	return f, fmt.Sprint(f.saved("db"))
+}
+
+func TestNeitherARestoreNorALongerIntervalTakesASnapshotOutOfTurn(t *testing.T) {
+	f, kept := fullHistory(t)
+	taken := f.now
+	f.change(change.Edit{StopVM: &model.VMRef{Name: "db"}})
+	for _, name := range slices.Backward(f.saved("db")) {
+		was := f.vm("db").Disk
+		f.report(f.vm("db"), vm.Stopped, "")
+		f.change(change.Edit{ImportDisk: &change.ImportDisk{VM: model.VMRef{Name: "db"}, Snapshot: model.SnapshotRef{Name: name}}})
+		f.report(f.vm("db"), vm.Stopped, "")
+		f.clear(f.tenant)
+		f.filled("db")
+		equal(t, "it has been restored", f.vm("db").Disk != was, true)
+		equal(t, "the hours until the snapshot after a restore", f.schedule("db").Due.Sub(taken).Round(time.Hour), 24*time.Hour)
+	}
+	for days := 2; days < 5; days++ {
+		f.change(every("db", days*86400))
+		equal(t, "the hours until the next snapshot", f.schedule("db").Due.Sub(taken).Round(time.Hour), time.Duration(days)*24*time.Hour)
+	}
+	equal(t, "what is kept", fmt.Sprint(f.saved("db")), kept)
+	f.change(every("db", 3600))
+	equal(t, "with a shorter interval", f.schedule("db").Turn.Sub(taken).Round(time.Minute), time.Hour)
+}
+
+func TestAScheduleThatBeginsAgainLeavesTheEarlierOnesSnapshots(t *testing.T) {
+	f, _ := fullHistory(t)
+	earlier := f.saved("db")
+	f.change(every("db", 0))
+	f.change(hourly("db", 1))
+	f.save("db")
+	last := f.save("db")
+	equal(t, "what is kept", fmt.Sprint(f.saved("db")), fmt.Sprint(append(earlier, last)))
+}
+
+func TestAnOperatorsQuarantineHoldsPruningAndAFullQuotaDoesNotOutlastIt(t *testing.T) {
+	for _, target := range []*model.VMRef{nil, {Name: "db"}} {
+		f := snapshotFixture(t)
+		f.must(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Patch: &apply.QuotaPatch{}, PatchSnapshots: new(3)}})
+		f.change(hourly("db", 1), change.Edit{Cut: &change.Cut{VM: target}})
+		taken := []string{f.save("db"), f.save("db"), f.save("db")}
+		f.turn("db")
+		equal(t, "what is kept as evidence", fmt.Sprint(f.saved("db")), fmt.Sprint(taken))
+		f.change(change.Edit{Lift: &change.Lift{VM: target}})
+		f.turn("db")
+		equal(t, "what is kept afterwards", fmt.Sprint(f.saved("db")), fmt.Sprint(taken[2:]))
+	}
+}
+
+func TestAStoppedClockHoldsPruningAndItsGuessDelaysNoSnapshot(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 1))
+	f.save("db")
+	truth, guess := f.now, model.SteadyReading{Clock: model.Offline}
+	f.now = f.now.Add(1000 * time.Hour)
+	f.must(apply.Command{Steady: guess, RunSchedules: &apply.RunSchedules{}})
+	report := blame(f.Capturing(f.vm("db").ID), 0)
+	report.Status.Failure, report.Status.Stored.Sum = "", model.HashToken("x")
+	f.must(apply.Command{Steady: guess, SnapshotReports: []model.SnapshotReport{report}})
+	equal(t, "the snapshots", len(f.saved("db")), 2)
+	f.now = truth.Add(time.Minute)
+	f.change(protect("db", true))
+	equal(t, "the next is within the hour", f.schedule("db").Turn.Sub(f.now) <= time.Hour, true)
+}
+
+func TestANewVMIsSavedAgainOnceItHasHadTimeToBoot(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(every("db", 365*86400))
+	f.save("db")
+	equal(t, "its age at the second snapshot", f.turn("db").Created.Sub(f.vm("db").Created).Round(time.Minute), 10*time.Minute)
+	equal(t, "the third has its slot", f.schedule("db").Due.Sub(f.now) > time.Hour, true)
+}
+
+func TestAScheduleThatOnlyWaitsIsNotFailing(t *testing.T) {
+	reset := []change.Edit{{StopVM: &model.VMRef{Name: "db"}}, {ResetDisk: &model.VMRef{Name: "db"}}}
+	for name, failures := range map[string]int{"a reset in a snapshot": 0, "a reset after failures": 2} {
+		f := snapshotFixture(t)
+		f.change(hourly("db", 1), reset[0])
+		f.report(f.vm("db"), vm.Stopped, "")
+		for range failures {
+			f.ends(f.turn("db"), "the repository is full")
+		}
+		taken := f.turn("db")
+		f.change(reset[1])
+		equal(t, "the snapshot after "+name, f.FindSnapshot(taken.ID).State, model.SnapshotDeleting)
+		f.turn("db")
+		equal(t, "the failures after "+name, f.schedule("db").Failures, 0)
+	}
 }

@@ -4,8 +4,8 @@ tests:
     run: TestAScheduleFromABackupPrunesNothingUntilItsKeepIsGivenAgain
     says: a schedule that may have been changed
 edits:
-  - file: internal/controller/state/apply/schedule.go
+  - file: internal/controller/state/store/schedule.go
     old: |
-      if v.KeepDoubted {
+      return v.KeepDoubted ||
     new: |
-      if false {
+      return

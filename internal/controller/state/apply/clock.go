@@ -31,6 +31,7 @@ func (w *write) readClock(c *Command) {
 	}
 	if k.Stopped != 0 {
 		w.restartRests(k.Stopped)
+		w.restartSchedules()
 		w.Settings().UnsettledAt = w.at
 		if w.Settings().ForgetsIdentities {
 			w.forgetIdentities(false)

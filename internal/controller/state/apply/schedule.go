@@ -19,6 +19,8 @@ const (
 	SchedulesAtOnce = 64
 	// A schedule that has failed tries again after a pause that doubles, and one that waits looks again after the longest. Neither exceeds its interval.
 	firstRetry, longestRetry = 10 * time.Second, 5 * time.Minute
+	// A snapshot of a VM that is younger than firstBoot may hold little but its image, so another follows at that age.
+	firstBoot = 10 * time.Minute
 )
 
 func (w *write) runSchedules(*RunSchedules) {
@@ -42,36 +44,41 @@ func (w *write) editSchedule(v id.VM, edit func(*model.Schedule)) {
 // runSchedule takes what has kept the VM from being recovered, if anything has.
 func (w *write) runSchedule(v *model.VM, unrecovered string) {
 	t := w.TenantEntry(v.Tenant)
-	wait := func(pause time.Duration, queued bool, why string) {
+	wait := func(pause time.Duration, why string) { // Its earlier failures are no longer what holds it up.
 		w.editSchedule(v.ID, func(s *model.Schedule) {
-			s.Turn, s.Queued = w.at.Add(min(pause, s.Every.Duration())), queued
-			if s.Failures == 0 {
-				s.Problem = why
-			}
+			s.Turn, s.Queued, s.Failures, s.Problem = w.at.Add(min(pause, s.Every.Duration())), false, 0, why
 		})
 	}
 	switch {
 	case t.Suspension() != nil || v.DiskLost: // Nothing new is written, and snapshots would only push the earlier ones out.
-		w.editSchedule(v.ID, func(s *model.Schedule) { s.Since, s.Failures = w.at, 0 })
-		wait(longestRetry, false, "it rests while the tenant is suspended, or the VM has no data")
+		w.editSchedule(v.ID, func(s *model.Schedule) { s.Since = w.at })
+		wait(longestRetry, "it rests while the tenant is suspended, or the VM has no data")
 	case !w.HostEntry(v.Host).TakesSnapshotWork():
 		w.failSchedule(v.ID, "the VM's host is down or lacks its store"+unrecovered, false)
 		w.awaitRecovery(v.ID)
 	case w.Schedule(v.ID).Due > w.at: // The turn was for a recovery.
 		w.editSchedule(v.ID, func(s *model.Schedule) { s.Turn = s.Due })
-	case v.NextDisk != 0 || !w.Disk(v.Disk).IsMade():
-		wait(firstRetry, false, "it waits until the VM's disk has been made, moved or replaced")
+	case v.IsLeavingDisk() || !w.Disk(v.Disk).IsMade():
+		wait(firstRetry, "it waits until the VM's disk has been made, moved or replaced")
 	case w.Disk(v.Disk).AwaitsCensus: // Its guest may be an old copy, whose snapshots must not push the others out.
-		wait(firstRetry, false, "it waits until every host has reported its disks since the cluster was restored, or is declared off")
-	case w.IsBusyFor(v):
-		wait(longestRetry, true, "it waits for other snapshots on the VM's host")
+		wait(firstRetry, "it waits until every host has reported its disks since the cluster was restored, or is declared off")
+	case w.IsBusyFor(w.Schedule(v.ID)):
+		w.editSchedule(v.ID, func(s *model.Schedule) {
+			if s.Turn, s.Queued = w.at.Add(min(longestRetry, s.Every.Duration())), true; s.Failures == 0 {
+				s.Problem = "it waits for the tenant's other snapshots on the VM's host"
+			}
+		})
 	default:
 		if err := w.takeSnapshot(t, v, "", true); err != nil {
 			w.failSchedule(v.ID, err.Message, err.Code == model.CodeQuota)
+			w.prune(v) // What it had to keep for a time may have filled the quota.
 			return
 		}
 		w.editSchedule(v.ID, func(s *model.Schedule) {
 			s.Due = s.NextSlot(w.at)
+			if booted := v.Created.Add(firstBoot); w.at < booted {
+				s.Due = min(s.Due, booted)
+			}
 			if s.Turn, s.Queued = s.Due, false; s.Failures == 0 {
 				s.Problem = ""
 			}
@@ -91,20 +98,26 @@ func (w *write) failSchedule(v id.VM, why string, byTenant bool) {
 	})
 }
 
-// followSchedule comes before an edit is stored of a VM that has a schedule, or had one. A disk with other data is saved at once.
+// followSchedule comes before an edit is stored of a VM that has a schedule, or had one. Only its first snapshot is taken at once:
+// any other that came out of turn would push an older one out.
 func (w *write) followSchedule(was, now *model.VM) {
 	switch {
 	case now == nil || now.Safeguards.SnapshotEvery == 0:
 		w.StoreSchedule(model.Diff[model.Schedule]{Before: w.Schedule(was.ID)})
 	case was == nil || was.Safeguards.SnapshotEvery == 0:
 		first := &model.Schedule{VM: now.ID, Tenant: now.Tenant, Host: now.Host, Every: now.Safeguards.SnapshotEvery, Due: w.at, Turn: w.at, Since: w.at}
-		first.RecoverAfter = now.Safeguards.RecoverAfter
+		first.RecoverAfter, first.Began = now.Safeguards.RecoverAfter, w.version
 		w.StoreSchedule(model.Diff[model.Schedule]{After: first})
 		w.followSaved(now.ID)
 	default:
 		w.editSchedule(now.ID, func(s *model.Schedule) {
-			if s.Every != now.Safeguards.SnapshotEvery || was.Host == now.Host && was.Disk != now.Disk {
-				s.Due, s.Since = min(s.Due, w.at), w.at
+			if every := now.Safeguards.SnapshotEvery; s.Every != every && s.Due > w.at {
+				last := min(max(s.Due.Add(-s.Every.Duration()), s.Saved), w.at)
+				s.Due = max(last.Add(every.Duration()), w.at)
+				s.Turn = s.Due
+			}
+			if s.Every != now.Safeguards.SnapshotEvery {
+				s.Since = w.at
 			}
 			s.Host, s.Every, s.RecoverAfter = now.Host, now.Safeguards.SnapshotEvery, now.Safeguards.RecoverAfter
 			s.Paused = now.KeepDoubted || now.RecoveryDoubted
@@ -118,9 +131,9 @@ func (w *write) followSchedule(was, now *model.VM) {
 	}
 }
 
-// giveWay calls off a scheduled snapshot that is being taken, if an edit grows or replaces its disk.
+// giveWay calls off a scheduled snapshot that is being taken, if an edit grows, replaces or ends its disk, or lets a transfer begin on it.
 func (w *write) giveWay(was, now *model.VM) {
-	if was == nil || now == nil || was.DiskMiB == now.DiskMiB && (now.NextDisk == was.NextDisk || now.Transfer.Step != model.TransferStopping) {
+	if was == nil || now == nil || was.DiskMiB == now.DiskMiB && was.Disk == now.Disk && !now.IsLeavingDisk() {
 		return
 	}
 	if s := w.Capturing(now.ID); s != nil && s.Scheduled {
@@ -145,7 +158,7 @@ func (w *write) followSaved(v id.VM) {
 	})
 }
 
-// followScheduled follows the end of a scheduled snapshot's capture. Nothing else prunes, so older snapshots go only once a newer one is whole.
+// followScheduled follows the end of a scheduled snapshot's capture.
 func (w *write) followScheduled(taken *model.DiskSnapshot) {
 	of := w.Schedule(taken.VM)
 	if of == nil {
@@ -156,28 +169,38 @@ func (w *write) followScheduled(taken *model.DiskSnapshot) {
 		return
 	}
 	w.editSchedule(taken.VM, func(s *model.Schedule) { s.Failures, s.Problem = 0, "" })
-	v := w.VM(of.Tenant, model.VMRef{ID: of.VM})
-	if v.KeepDoubted {
+	w.prune(w.VM(of.Tenant, model.VMRef{ID: of.VM}))
+}
+
+func (w *write) prune(v *model.VM) {
+	if w.HoldsPruning(v) {
 		return
 	}
-	for _, old := range w.Prunable(taken.VM, int(v.Safeguards.Keep)) {
+	for _, old := range w.Prunable(w.Schedule(v.ID), int(v.Safeguards.Keep)) {
 		w.retireSnapshot(old)
 		w.followSeries(old)
 		w.toTell = append(w.toTell, tiding{old.Tenant, old.VM, fmt.Sprintf("prune %s", old)})
 	}
 }
 
-// wakeQueued follows the end of any capture on a host. Of each tenant, the schedule that has waited longest gets a turn, in that order.
-func (w *write) wakeQueued(h id.Host) {
-	var woken []*model.Schedule
-	tenants := map[id.Tenant]bool{}
-	for s := range w.SchedulesAt(h, w.at) {
-		if s.Queued && !tenants[s.Tenant] && len(woken) < 2 {
-			woken, tenants[s.Tenant] = append(woken, s), true
+// wakeQueued follows the end of any capture. Of the schedules that may have waited for it, the one that has done so longest gets a turn.
+func (w *write) wakeQueued(ended *model.DiskSnapshot) {
+	for s := range w.SchedulesAt(ended.Host, w.at) {
+		if s.Queued && s.Tenant == ended.Tenant && !w.IsBusyFor(s) {
+			w.editSchedule(s.VM, func(s *model.Schedule) { s.Turn = s.Due })
+			return
 		}
 	}
-	for _, s := range woken {
-		w.editSchedule(s.VM, func(s *model.Schedule) { s.Turn = s.Due })
+}
+
+// restartSchedules follows a stop of the clock, in which a guess may have put their times far ahead.
+func (w *write) restartSchedules() {
+	for _, s := range w.AllSchedules() {
+		w.editSchedule(s.VM, func(s *model.Schedule) {
+			if max(s.Due, s.Turn, s.Since).Sub(w.at) > s.Every.Duration() {
+				s.Due, s.Turn, s.Since = w.at, w.at, w.at
+			}
+		})
 	}
 }
 

@@ -21,7 +21,7 @@ func (w *write) changeSnapshot(diff model.Diff[model.DiskSnapshot]) {
 	w.touch(diff.Either().Tenant)
 	w.followSaved(diff.Either().VM)
 	if was, now := diff.Before, diff.After; was != nil && was.State == model.SnapshotCreating && (now == nil || now.State != was.State) {
-		w.wakeQueued(was.Host)
+		w.wakeQueued(was)
 	}
 	for _, s := range [...]*model.DiskSnapshot{diff.Before, diff.After} {
 		if s != nil {

@@ -87,7 +87,7 @@ func (w *write) advance(v *model.VM, staged *model.Disk) {
 			v.Transfer.Step = model.TransferStopping
 			v.RestartKeepingForce()
 		})
-	case step == model.TransferStopping && v.IsOff():
+	case step == model.TransferStopping && v.IsOff() && w.Capturing(v.ID) == nil:
 		w.stepTransfer(v, "copy the disk of VM "+v.Name+", whose guest is off", func(v *model.VM) { v.Transfer.Step = model.TransferCopying })
 		frozen := *w.Disk(staged.ID)
 		frozen.Source = new(*staged.Source)

@@ -52,6 +52,8 @@ type Schedule struct {
 	Host         id.Host   `cbor:"3,keyasint"`
 	Every        Seconds   `cbor:"4,keyasint"`
 	RecoverAfter Seconds   `cbor:"12,keyasint,omitempty"`
+	// Began is the version that gave the VM this schedule. Earlier snapshots are another's, and stay.
+	Began id.Version `cbor:"15,keyasint,omitempty"`
 	// Paused says that the VM has KeepDoubted or RecoveryDoubted.
 	Paused bool `cbor:"14,keyasint,omitempty"`
 	// Due is when the next snapshot is owed. Turn is when the log next looks at the schedule, which is later while something is in the way.

@@ -73,6 +73,11 @@ func (v *VM) Halted() bool {
 // and would otherwise be left off by that very press.
 func (v *VM) IsHeldOff() bool { return v.Halted() && v.Reported != vm.Ignored }
 
+// IsLeavingDisk reports whether a transfer is at work on the VM's disk. A move that awaits its turn, or a guest that ignores its button, is not.
+func (v *VM) IsLeavingDisk() bool {
+	return v.NextDisk != 0 && (v.Transfer.To == 0 || v.IsHeldOff() || v.Transfer.Step >= TransferBinding)
+}
+
 // RestartKeepingForce is restart for a step that must not soften the owner's forced stop.
 func (v *VM) RestartKeepingForce() {
 	force := v.Force && v.Stopped && !v.IsOff()

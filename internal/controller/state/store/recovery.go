@@ -66,6 +66,8 @@ func (s *View) WhyUnsettled() string {
 	switch {
 	case s.ledger.Held():
 		return "a restore or an upgrade of the cluster is under way"
+	case s.settings.Clock.Stopped != 0:
+		return "the cluster's clock is stopped"
 	case s.missedHosts > 2 && 20*s.missedHosts > s.HostCount():
 		return "over 5% of the hosts are lost"
 	}

@@ -79,10 +79,10 @@ func (d *schedules) upTo(index *cow.Set[scheduleKey], h id.Host, last model.Time
 	}
 }
 
-// SchedulesToRun returns some of those whose turn has come, the longest ago first. None has one while the clock is stopped.
+// SchedulesToRun returns some of those whose turn has come, the longest ago first.
 func (s *View) SchedulesToRun(now model.Time, limit int) (due []*model.Schedule) {
 	for found := range s.schedules.upTo(&s.schedules.turns, 0, now) {
-		if len(due) == limit || s.settings.Clock.Stopped != 0 {
+		if len(due) == limit {
 			break
 		}
 		due = append(due, found)
@@ -115,9 +115,17 @@ func (s *View) NewestSound(v id.VM) *model.DiskSnapshot {
 	return nil
 }
 
-// Prunable returns the scheduled snapshots of a VM that are older than so many sound ones, but for any that a disk is still to be made of.
-func (s *View) Prunable(v id.VM, keep int) (surplus []*model.DiskSnapshot) {
-	for _, found := range slices.Backward(s.snapshots.ofVM(v)) {
+// HoldsPruning reports whether a VM's schedule must keep all that it takes. In an operator's quarantine, its snapshots may be evidence.
+func (s *View) HoldsPruning(v *model.VM) bool {
+	return v.KeepDoubted || s.settings.Clock.Stopped != 0 || slices.ContainsFunc(slices.Concat(v.Quarantines, s.TenantEntry(v.Tenant).Quarantines), model.ByOperator)
+}
+
+// Prunable returns the snapshots of a schedule that are older than so many sound ones, but for any that a disk is still to be made of.
+func (s *View) Prunable(of *model.Schedule, keep int) (surplus []*model.DiskSnapshot) {
+	for _, found := range slices.Backward(s.snapshots.ofVM(of.VM)) {
+		if found.Version < of.Began {
+			break
+		}
 		switch {
 		case !found.Scheduled || found.State != model.SnapshotReady:
 		case keep > 0:
@@ -129,8 +137,10 @@ func (s *View) Prunable(v id.VM, keep int) (surplus []*model.DiskSnapshot) {
 	return surplus
 }
 
-// IsBusyFor reports whether a VM's host could not begin its snapshot now. A host works on two at a time, and on one for each tenant.
-func (s *View) IsBusyFor(v *model.VM) bool {
-	inHand := slices.DeleteFunc(s.snapshots.at(v.Host), func(other *model.DiskSnapshot) bool { return other.State != model.SnapshotCreating })
-	return len(inHand) > 1 || len(inHand) == 1 && inHand[0].Tenant == v.Tenant
+// IsBusyFor reports whether a VM's schedule waits for another snapshot: one of that VM, or a scheduled one of its tenant on its host.
+// It waits for no others, which could go on for ever. The host shares its turns fairly with those.
+func (s *View) IsBusyFor(of *model.Schedule) bool {
+	return slices.ContainsFunc(s.snapshots.at(of.Host), func(other *model.DiskSnapshot) bool {
+		return other.State == model.SnapshotCreating && (other.VM == of.VM || other.Scheduled && other.Tenant == of.Tenant)
+	})
 }

@@ -25,7 +25,7 @@ func (s *View) CheckCapturable(v *model.VM) *model.Error {
 		return model.Refuse(model.CodeConflict, "", "no host has reached the snapshot repository yet: `palisade status` tells the operator why")
 	case s.settings.Repository.SeemsLocal():
 		return model.Refuse(model.CodeConflict, "", "the hosts do not share the folder for snapshots: the operator must mount it on all, and name it again")
-	case v.NextDisk != 0:
+	case v.IsLeavingDisk():
 		return InTransfer(v)
 	case d.State != vm.DiskReady:
 		return model.Refuse(model.CodeConflict, "vm", "the disk of VM %s has yet to be made, so it holds nothing", v.Name)

@@ -35,8 +35,8 @@ type lives struct {
 	turns apply.ExpiryTurns
 	ends  map[id.VM]term
 	// absences has those that are over, and suspended has when the others began.
-	absences []absence
-	suspended  map[id.Tenant]time.Time
+	absences  []absence
+	suspended map[id.Tenant]time.Time
 	// evidence has the VMs that the operator has in quarantine.
 	evidence map[id.VM]bool
 }
@@ -72,10 +72,12 @@ func (l *lives) act() {
 		l.absences = append(l.absences, absence{0, began, l.now.Add(leadersTick)}) // It lasts until the leader logs again.
 	case n < 17:
 		l.saw("the clock stops")
+		l.clockStopped = true
 		for range 1 + l.IntN(40) {
 			l.now = l.now.Add(time.Second)
-			l.apply(apply.Command{Steady: model.SteadyReading{Clock: model.Offline}, BeginChores: &struct{}{}})
+			l.apply(apply.Command{BeginChores: &struct{}{}})
 		}
+		l.clockStopped = false
 		l.apply(apply.Command{BeginChores: &struct{}{}})
 		l.absences = append(l.absences, absence{0, began, l.now})
 	case n < 18:

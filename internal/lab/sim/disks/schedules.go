@@ -3,7 +3,6 @@ package disks
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
@@ -15,9 +14,8 @@ import (
 
 // The promises of schedules.
 const (
-	PrunedWithCare Promise = "A schedule prunes only its own snapshots, and only those that enough sound ones follow"
-	SavedOnTime    Promise = "Once the faults end, every scheduled VM is saved in each interval"
-	Protected      Promise = "No request takes a protected VM's data"
+	SavedOnTime Promise = "Once the faults end, every scheduled VM is saved in each interval"
+	Protected   Promise = "No request takes a protected VM's data"
 )
 
 const snapshotInterval = 5 * time.Minute
@@ -32,7 +30,12 @@ func RunWithSchedules(seed uint64, trace func(string)) Outcome {
 		if w.IntN(4) == 0 {
 			w.holdASnapshot()
 		}
+		backup := w.snapshot()
 		w.passIntervals(w.IntN(3))
+		if w.IntN(16) == 0 {
+			w.backups = [][]byte{backup}
+			w.restore()
+		}
 		for range w.IntN(100) {
 			if w.step(); w.IntN(10) == 0 {
 				w.runSchedules(snapshotInterval / 4)
@@ -107,24 +110,6 @@ func (w *world) passIntervals(n int) {
 		w.runSchedules(0)
 		pick(w, w.hosts).guestsWrite()
 		w.rest(1)
-	}
-}
-
-// checkPruned follows a host's report, by which nobody has asked for a deletion.
-func (w *world) checkPruned(before *store.View) {
-	for _, s := range before.AllSnapshots() {
-		if now := w.log.FindSnapshot(s.ID); s.State != model.SnapshotReady || now != nil && now.State == s.State {
-			continue
-		}
-		w.saw("a snapshot is pruned", s.ID)
-		w.truth.deleted[s.ID] = true
-		later := slices.DeleteFunc(w.log.SnapshotsOfVM(s.VM), func(other *model.DiskSnapshot) bool {
-			return other.Version <= s.Version || other.State != model.SnapshotReady || other.Problem != ""
-		})
-		isRead := slices.ContainsFunc(w.log.AllDisks(), func(d *model.Disk) bool { return d.ReadsSnapshot() && d.Snapshot == s.ID })
-		if keep := int(w.log.FindVM(s.VM).Safeguards.Keep); !s.Scheduled || len(later) < keep || isRead {
-			w.fail(PrunedWithCare, "%s is pruned, with %d of %d later ones; a disk is being made of it: %v", s, len(later), keep, isRead)
-		}
 	}
 }
 

@@ -5,6 +5,7 @@ package disks
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -74,6 +75,11 @@ type world struct {
 	deletedTenants []id.Tenant
 	settling       bool
 	repositoryDown bool
+	clockStopped   bool
+
+	regimes map[id.VM]regime
+	// savedRegimes are those of each backup.
+	savedRegimes map[id.Version]map[id.VM]regime
 
 	generations generations
 }
@@ -106,6 +112,7 @@ func newWorld(seed uint64, trace func(string)) *world {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), Outcome: Outcome{Seen: map[string]int{}},
 		now: time.Unix(1e9, 0), log: state.New(), epoch: 1, truth: newTruth(), trace: trace,
+		regimes: map[id.VM]regime{}, savedRegimes: map[id.Version]map[id.VM]regime{},
 	}
 	w.calm = 1 + w.IntN(4)
 	w.found()
@@ -178,6 +185,9 @@ func (w *world) proceed(h *host, n int) {
 // apply logs a command as the operator's, by way of its encoding.
 func (w *world) apply(c apply.Command) model.Result {
 	c.At, c.Actor = model.TimeOf(w.now), w.operator
+	if w.clockStopped {
+		c.Steady.Clock = model.Offline
+	}
 	if c.Change != nil || c.DrainHost != nil || c.CreateSnapshot != nil || c.RunSchedules != nil {
 		c.Request = model.RequestID{After: w.log.Ledger().Version(), Nonce: w.Uint64() | 1}
 	}
@@ -192,6 +202,8 @@ func (w *world) apply(c apply.Command) model.Result {
 	if c.SnapshotReports != nil {
 		defer w.checkReady(before)
 		defer w.checkGone(before)
+	}
+	if c.SnapshotReports != nil || c.RunSchedules != nil {
 		defer w.checkPruned(before)
 	}
 	defer w.followSwitches()
@@ -199,6 +211,7 @@ func (w *world) apply(c apply.Command) model.Result {
 	w.amend(&result)
 	if before != nil {
 		w.checkProtected(before)
+		w.followRegimes(before)
 		w.followRecoveries(before, c.RunSchedules != nil)
 	}
 	return result
@@ -272,6 +285,7 @@ func (w *world) snapshot() []byte {
 	if err := w.log.Snapshot()(&b); err != nil {
 		panic(err)
 	}
+	w.savedRegimes[w.log.Ledger().Version()] = maps.Clone(w.regimes)
 	return b.Bytes()
 }
 
@@ -281,6 +295,7 @@ func (w *world) load(snapshot []byte) {
 		panic(err)
 	}
 	w.log, w.inFlight, w.operations = loaded, nil, nil
+	w.regimes = maps.Clone(w.savedRegimes[loaded.Ledger().Version()])
 	for _, h := range w.hosts {
 		h.emptied = false
 	}

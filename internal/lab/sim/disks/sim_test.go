@@ -67,6 +67,14 @@ func TestSchedulesKeepTheirPromises(t *testing.T) {
 	playSeeds(t, RunWithSchedules, *seeds/16, []string{"a snapshot is pruned", "a schedule is checked", "a backup is restored", "a disk is copied", "a disk is made of a snapshot"})
 }
 
+func TestSchedulesKeepTheirPromisesBesideObstacles(t *testing.T) {
+	paths := []string{"a snapshot is pruned", "a disk is restored", "stop: the button is ignored"}
+	for _, o := range obstacles {
+		paths = append(paths, o.name)
+	}
+	playSeeds(t, RunWithObstacles, *seeds/4, paths)
+}
+
 func TestRecoveriesKeepTheirPromises(t *testing.T) {
 	playSeeds(t, RunWithRecoveries, *seeds/8, []string{"done: recover", "done: drain from snapshots", "failed: drain from snapshots", "a host dies in a recovery", "a VM recovers by itself", "a backup is restored"})
 }
