@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/apply/transfer.go
     old: |
-      case step == model.TransferStopping && v.IsOff():
+      case step == model.TransferStopping && v.IsOff() &&
     new: |
-      case step == model.TransferStopping:
+      case step == model.TransferStopping &&
