@@ -12,7 +12,7 @@ import (
 const (
 	// roundGap lets most changes and their confirmations reach a reader together.
 	roundGap = 20 * time.Millisecond
-	// maxUnread is about how many bytes wait for one reader. Past that it must read the files.
+	// maxUnread is about how many bytes wait for one reader, beside its largest batch. Past that it must read the files.
 	maxUnread = 4 << 20
 )
 
@@ -38,15 +38,15 @@ type Batch struct {
 	weight  int
 	forms   [2]struct {
 		once sync.Once
-		text []byte
+		made any
 	}
 }
 
-// Text makes each of two forms of the batch once, whoever asks.
-func (b *Batch) Text(forOperator bool, write func() []byte) []byte {
+// FormOf makes each of two forms of a batch once, whoever asks.
+func FormOf[T any](b *Batch, forOperator bool, describe func() T) T {
 	form := &b.forms[model.CountTrue(forOperator)]
-	form.once.Do(func() { form.text = write() })
-	return form.text
+	form.once.Do(func() { form.made = describe() })
+	return form.made.(T)
 }
 
 // A Subscription collects records until they are taken. It is for one goroutine, which closes it.
@@ -59,7 +59,8 @@ type Subscription struct {
 	// The feed's lock guards these. unread has every record after the version from.
 	from   id.Version
 	unread []*Batch
-	weight int
+	// weight is theirs in all, and heaviest that of one. Otherwise a large change's own confirmation would send every reader to the files for it.
+	weight, heaviest int
 }
 
 // offer is for the holder of the queue's lock. A run that begins where it ends stands for a snapshot.
@@ -124,7 +125,7 @@ func (sub *Subscription) Take() Unread {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	u := Unread{After: sub.from, Through: f.dealt, Batches: sub.unread, Subscribers: len(f.byTenant[sub.tenant])}
-	sub.from, sub.unread, sub.weight = f.dealt, nil, 0
+	sub.skipTo(f.dealt)
 	return u
 }
 
@@ -168,10 +169,10 @@ func (s *Store) deal() {
 	for t, b := range batches {
 		b.Records, b.weight = slices.Clip(b.Records), weigh(0, b.Records)
 		for sub := range f.byTenant[t] {
-			if sub.weight > maxUnread {
+			if sub.weight-sub.heaviest > maxUnread {
 				sub.skipTo(b.Records[0].Version - 1)
 			}
-			sub.unread, sub.weight = append(sub.unread, b), sub.weight+b.weight
+			sub.unread, sub.weight, sub.heaviest = append(sub.unread, b), sub.weight+b.weight, max(sub.heaviest, b.weight)
 			sub.signal()
 		}
 	}
@@ -186,7 +187,9 @@ func (f *feed) skipAll() {
 	}
 }
 
-func (sub *Subscription) skipTo(v id.Version) { sub.from, sub.unread, sub.weight = v, nil, 0 }
+func (sub *Subscription) skipTo(v id.Version) {
+	sub.from, sub.unread, sub.weight, sub.heaviest = v, nil, 0, 0
+}
 
 func (sub *Subscription) signal() {
 	select {

@@ -99,8 +99,8 @@ func (k Key) hash(buf *[]byte) uint32 {
 
 var noVM model.VMFacts
 
-// eachKey may give a key more than once.
-func eachKey(r *model.Record, add func(Key)) {
+// EachKey may give a key more than once.
+func EachKey(r *model.Record, add func(Key)) {
 	t := r.Tenant
 	for _, v := range r.Confirms {
 		add(confirmation(t, v))
@@ -183,7 +183,7 @@ func changed[T comparable](was, now T, visit func(T)) {
 // Matches reports whether a record has all the keys, and does not just share their hashes.
 func Matches(r *model.Record, keys []Key) bool {
 	var found uint
-	eachKey(r, func(k Key) {
+	EachKey(r, func(k Key) {
 		for i := range keys {
 			if keys[i] == k {
 				found |= 1 << i

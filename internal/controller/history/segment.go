@@ -120,9 +120,9 @@ func (w *writer) index(r *model.Record, offset int64, frame []byte) {
 	b := &w.blocks[len(w.blocks)-1]
 	b.Earliest, b.Latest = min(b.Earliest, r.At), max(b.Latest, r.At)
 	w.Earliest, w.Latest = min(w.Earliest, r.At), max(w.Latest, r.At)
-	eachKey(r, func(k Key) { w.post(k, offset) })
+	EachKey(r, func(k Key) { w.post(k, offset) })
 	for at, part := range partsIn(frame[frameHead:]) {
-		eachKey(part, func(k Key) {
+		EachKey(part, func(k Key) {
 			if k.kind != tenantKey || isHeading(part) {
 				w.post(k, offset+frameHead+at)
 			}

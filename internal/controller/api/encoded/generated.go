@@ -13,6 +13,8 @@ import (
 var Answers = []any{
 	client.Change{},
 	client.Event{},
+	client.EventChange{},
+	client.AuditDetail{},
 	client.VM{},
 	client.Page[client.VM]{},
 	client.Group{},
@@ -25,6 +27,10 @@ func (e *encoder) answer(b []byte, v any) (_ []byte, known bool) {
 		return e.appendChange(b, &v), true
 	case client.Event:
 		return e.appendEvent(b, &v), true
+	case client.EventChange:
+		return e.appendEventChange(b, &v), true
+	case client.AuditDetail:
+		return e.appendAuditDetail(b, &v), true
 	case client.VM:
 		return e.appendVM(b, &v), true
 	case client.Page[client.VM]:
@@ -185,6 +191,234 @@ func (e *encoder) appendEvent(b []byte, v *client.Event) []byte {
 			b = append(b, '[')
 			for i := range v.Hosts {
 				b = e.appendHostEvent(b, &v.Hosts[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendEventChange(b []byte, v *client.EventChange) []byte {
+	_ = struct {
+		client.AuditEntry
+		Awaits []client.Step
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	_ = struct {
+		Version     client.Version
+		At          time.Time
+		Tenant      client.TenantID
+		Actor       client.TokenID
+		ActorName   string
+		ActorRole   client.Role
+		Summary     string
+		Note        string
+		Details     []client.AuditDetail
+		Pending     bool
+		EnforcedAt  *time.Time
+		RolledOutAt *time.Time
+		Failure     string
+	}(v.AuditEntry) // If this does not compile, run go generate in this folder.
+	b = append(b, `"version":`...)
+	b = strconv.AppendUint(b, uint64(v.AuditEntry.Version), 10)
+	b = append(b, ',')
+	b = append(b, `"at":`...)
+	b = append(v.AuditEntry.At.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	if v.AuditEntry.Tenant != "" {
+		b = append(b, `"tenant":`...)
+		b = appendString(b, v.AuditEntry.Tenant)
+		b = append(b, ',')
+	}
+	if v.AuditEntry.Actor != "" {
+		b = append(b, `"actor":`...)
+		b = appendString(b, v.AuditEntry.Actor)
+		b = append(b, ',')
+	}
+	if v.AuditEntry.ActorName != "" {
+		b = append(b, `"actor_name":`...)
+		b = appendString(b, v.AuditEntry.ActorName)
+		b = append(b, ',')
+	}
+	if v.AuditEntry.ActorRole != "" {
+		b = append(b, `"actor_role":`...)
+		b = appendString(b, v.AuditEntry.ActorRole)
+		b = append(b, ',')
+	}
+	b = append(b, `"summary":`...)
+	b = appendString(b, v.AuditEntry.Summary)
+	b = append(b, ',')
+	if v.AuditEntry.Note != "" {
+		b = append(b, `"note":`...)
+		b = appendString(b, v.AuditEntry.Note)
+		b = append(b, ',')
+	}
+	if len(v.AuditEntry.Details) > 0 {
+		b = append(b, `"details":`...)
+		if v.AuditEntry.Details == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.AuditEntry.Details {
+				b = e.appendAuditDetail(b, &v.AuditEntry.Details[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	if v.AuditEntry.Pending {
+		b = append(b, `"pending":`...)
+		b = strconv.AppendBool(b, bool(v.AuditEntry.Pending))
+		b = append(b, ',')
+	}
+	if v.AuditEntry.EnforcedAt != nil {
+		b = append(b, `"enforced_at":`...)
+		if v.AuditEntry.EnforcedAt == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append((*v.AuditEntry.EnforcedAt).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		}
+		b = append(b, ',')
+	}
+	if v.AuditEntry.RolledOutAt != nil {
+		b = append(b, `"rolled_out_at":`...)
+		if v.AuditEntry.RolledOutAt == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append((*v.AuditEntry.RolledOutAt).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		}
+		b = append(b, ',')
+	}
+	if v.AuditEntry.Failure != "" {
+		b = append(b, `"failure":`...)
+		b = appendString(b, v.AuditEntry.Failure)
+		b = append(b, ',')
+	}
+	if len(v.Awaits) > 0 {
+		b = append(b, `"awaits":`...)
+		if v.Awaits == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Awaits {
+				b = appendString(b, v.Awaits[i])
+				b = append(e.spill(b), ',')
+			}
+			b = closed(b, ']')
+		}
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendAuditDetail(b []byte, v *client.AuditDetail) []byte {
+	_ = struct {
+		Action      string
+		Text        string
+		Group       client.GroupID
+		GroupName   string
+		Rule        *client.Rule
+		RuleSet     client.RuleSetID
+		Block       *client.Block
+		Expired     bool
+		VM          client.VMID
+		VMName      string
+		Address     string
+		AddressList *client.ListChange
+		ID          string
+		Name        string
+		Values      []client.AuditValue
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"action":`...)
+	b = appendString(b, v.Action)
+	b = append(b, ',')
+	b = append(b, `"text":`...)
+	b = appendString(b, v.Text)
+	b = append(b, ',')
+	if v.Group != "" {
+		b = append(b, `"group":`...)
+		b = appendString(b, v.Group)
+		b = append(b, ',')
+	}
+	if v.GroupName != "" {
+		b = append(b, `"group_name":`...)
+		b = appendString(b, v.GroupName)
+		b = append(b, ',')
+	}
+	if v.Rule != nil {
+		b = append(b, `"rule":`...)
+		if v.Rule == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendRule(b, &(*v.Rule))
+		}
+		b = append(b, ',')
+	}
+	if v.RuleSet != "" {
+		b = append(b, `"rule_set":`...)
+		b = appendString(b, v.RuleSet)
+		b = append(b, ',')
+	}
+	if v.Block != nil {
+		b = append(b, `"block":`...)
+		if v.Block == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendBlock(b, &(*v.Block))
+		}
+		b = append(b, ',')
+	}
+	if v.Expired {
+		b = append(b, `"expired":`...)
+		b = strconv.AppendBool(b, bool(v.Expired))
+		b = append(b, ',')
+	}
+	if v.VM != "" {
+		b = append(b, `"vm":`...)
+		b = appendString(b, v.VM)
+		b = append(b, ',')
+	}
+	if v.VMName != "" {
+		b = append(b, `"vm_name":`...)
+		b = appendString(b, v.VMName)
+		b = append(b, ',')
+	}
+	if v.Address != "" {
+		b = append(b, `"address":`...)
+		b = appendString(b, v.Address)
+		b = append(b, ',')
+	}
+	if v.AddressList != nil {
+		b = append(b, `"address_list":`...)
+		if v.AddressList == nil {
+			b = append(b, "null"...)
+		} else {
+			b = e.appendListChange(b, &(*v.AddressList))
+		}
+		b = append(b, ',')
+	}
+	if v.ID != "" {
+		b = append(b, `"id":`...)
+		b = appendString(b, v.ID)
+		b = append(b, ',')
+	}
+	if v.Name != "" {
+		b = append(b, `"name":`...)
+		b = appendString(b, v.Name)
+		b = append(b, ',')
+	}
+	if len(v.Values) > 0 {
+		b = append(b, `"values":`...)
+		if v.Values == nil {
+			b = append(b, "null"...)
+		} else {
+			b = append(b, '[')
+			for i := range v.Values {
+				b = e.appendAuditValue(b, &v.Values[i])
 				b = append(e.spill(b), ',')
 			}
 			b = closed(b, ']')
@@ -797,120 +1031,6 @@ func (e *encoder) appendProgress(b []byte, v *client.Progress) []byte {
 	return closed(b, '}')
 }
 
-func (e *encoder) appendEventChange(b []byte, v *client.EventChange) []byte {
-	_ = struct {
-		client.AuditEntry
-		Awaits []client.Step
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	_ = struct {
-		Version     client.Version
-		At          time.Time
-		Tenant      client.TenantID
-		Actor       client.TokenID
-		ActorName   string
-		ActorRole   client.Role
-		Summary     string
-		Note        string
-		Details     []client.AuditDetail
-		Pending     bool
-		EnforcedAt  *time.Time
-		RolledOutAt *time.Time
-		Failure     string
-	}(v.AuditEntry) // If this does not compile, run go generate in this folder.
-	b = append(b, `"version":`...)
-	b = strconv.AppendUint(b, uint64(v.AuditEntry.Version), 10)
-	b = append(b, ',')
-	b = append(b, `"at":`...)
-	b = append(v.AuditEntry.At.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-	b = append(b, ',')
-	if v.AuditEntry.Tenant != "" {
-		b = append(b, `"tenant":`...)
-		b = appendString(b, v.AuditEntry.Tenant)
-		b = append(b, ',')
-	}
-	if v.AuditEntry.Actor != "" {
-		b = append(b, `"actor":`...)
-		b = appendString(b, v.AuditEntry.Actor)
-		b = append(b, ',')
-	}
-	if v.AuditEntry.ActorName != "" {
-		b = append(b, `"actor_name":`...)
-		b = appendString(b, v.AuditEntry.ActorName)
-		b = append(b, ',')
-	}
-	if v.AuditEntry.ActorRole != "" {
-		b = append(b, `"actor_role":`...)
-		b = appendString(b, v.AuditEntry.ActorRole)
-		b = append(b, ',')
-	}
-	b = append(b, `"summary":`...)
-	b = appendString(b, v.AuditEntry.Summary)
-	b = append(b, ',')
-	if v.AuditEntry.Note != "" {
-		b = append(b, `"note":`...)
-		b = appendString(b, v.AuditEntry.Note)
-		b = append(b, ',')
-	}
-	if len(v.AuditEntry.Details) > 0 {
-		b = append(b, `"details":`...)
-		if v.AuditEntry.Details == nil {
-			b = append(b, "null"...)
-		} else {
-			b = append(b, '[')
-			for i := range v.AuditEntry.Details {
-				b = e.appendAuditDetail(b, &v.AuditEntry.Details[i])
-				b = append(e.spill(b), ',')
-			}
-			b = closed(b, ']')
-		}
-		b = append(b, ',')
-	}
-	if v.AuditEntry.Pending {
-		b = append(b, `"pending":`...)
-		b = strconv.AppendBool(b, bool(v.AuditEntry.Pending))
-		b = append(b, ',')
-	}
-	if v.AuditEntry.EnforcedAt != nil {
-		b = append(b, `"enforced_at":`...)
-		if v.AuditEntry.EnforcedAt == nil {
-			b = append(b, "null"...)
-		} else {
-			b = append((*v.AuditEntry.EnforcedAt).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-		}
-		b = append(b, ',')
-	}
-	if v.AuditEntry.RolledOutAt != nil {
-		b = append(b, `"rolled_out_at":`...)
-		if v.AuditEntry.RolledOutAt == nil {
-			b = append(b, "null"...)
-		} else {
-			b = append((*v.AuditEntry.RolledOutAt).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-		}
-		b = append(b, ',')
-	}
-	if v.AuditEntry.Failure != "" {
-		b = append(b, `"failure":`...)
-		b = appendString(b, v.AuditEntry.Failure)
-		b = append(b, ',')
-	}
-	if len(v.Awaits) > 0 {
-		b = append(b, `"awaits":`...)
-		if v.Awaits == nil {
-			b = append(b, "null"...)
-		} else {
-			b = append(b, '[')
-			for i := range v.Awaits {
-				b = appendString(b, v.Awaits[i])
-				b = append(e.spill(b), ',')
-			}
-			b = closed(b, ']')
-		}
-		b = append(b, ',')
-	}
-	return closed(b, '}')
-}
-
 func (e *encoder) appendOutcome(b []byte, v *client.Outcome) []byte {
 	_ = struct {
 		Version client.Version
@@ -975,165 +1095,6 @@ func (e *encoder) appendHostEvent(b []byte, v *client.HostEvent) []byte {
 	b = append(b, `"state":`...)
 	b = appendString(b, v.State)
 	b = append(b, ',')
-	return closed(b, '}')
-}
-
-func (e *encoder) appendQuarantine(b []byte, v *client.Quarantine) []byte {
-	_ = struct {
-		By          client.Role
-		WholeTenant bool
-		ByRestore   bool
-		Suspends    bool
-		Since       time.Time
-		Reason      string
-		Pending     bool
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"by":`...)
-	b = appendString(b, v.By)
-	b = append(b, ',')
-	if v.WholeTenant {
-		b = append(b, `"whole_tenant":`...)
-		b = strconv.AppendBool(b, bool(v.WholeTenant))
-		b = append(b, ',')
-	}
-	if v.ByRestore {
-		b = append(b, `"by_restore":`...)
-		b = strconv.AppendBool(b, bool(v.ByRestore))
-		b = append(b, ',')
-	}
-	if v.Suspends {
-		b = append(b, `"suspends":`...)
-		b = strconv.AppendBool(b, bool(v.Suspends))
-		b = append(b, ',')
-	}
-	b = append(b, `"since":`...)
-	b = append(v.Since.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-	b = append(b, ',')
-	if v.Reason != "" {
-		b = append(b, `"reason":`...)
-		b = appendString(b, v.Reason)
-		b = append(b, ',')
-	}
-	if v.Pending {
-		b = append(b, `"pending":`...)
-		b = strconv.AppendBool(b, bool(v.Pending))
-		b = append(b, ',')
-	}
-	return closed(b, '}')
-}
-
-func (e *encoder) appendLimits(b []byte, v *client.Limits) []byte {
-	_ = struct {
-		BandwidthMbit    int
-		PacketsPerSecond int
-		DiskIOPS         int
-		DiskMiBPerSecond int
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"bandwidth_mbit":`...)
-	b = strconv.AppendInt(b, int64(v.BandwidthMbit), 10)
-	b = append(b, ',')
-	b = append(b, `"packets_per_second":`...)
-	b = strconv.AppendInt(b, int64(v.PacketsPerSecond), 10)
-	b = append(b, ',')
-	b = append(b, `"disk_iops":`...)
-	b = strconv.AppendInt(b, int64(v.DiskIOPS), 10)
-	b = append(b, ',')
-	b = append(b, `"disk_mib_per_second":`...)
-	b = strconv.AppendInt(b, int64(v.DiskMiBPerSecond), 10)
-	b = append(b, ',')
-	return closed(b, '}')
-}
-
-func (e *encoder) appendRescue(b []byte, v *client.Rescue) []byte {
-	_ = struct {
-		Image   client.ImageID
-		DiskMiB int
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"image":`...)
-	b = appendString(b, v.Image)
-	b = append(b, ',')
-	if v.DiskMiB != 0 {
-		b = append(b, `"disk_mib":`...)
-		b = strconv.AppendInt(b, int64(v.DiskMiB), 10)
-		b = append(b, ',')
-	}
-	return closed(b, '}')
-}
-
-func (e *encoder) appendRecovery(b []byte, v *client.Recovery) []byte {
-	_ = struct {
-		Snapshot client.SnapshotID
-		To       time.Time
-		Began    time.Time
-		Pending  bool
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"snapshot":`...)
-	b = appendString(b, v.Snapshot)
-	b = append(b, ',')
-	b = append(b, `"to":`...)
-	b = append(v.To.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-	b = append(b, ',')
-	b = append(b, `"began":`...)
-	b = append(v.Began.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-	b = append(b, ',')
-	if v.Pending {
-		b = append(b, `"pending":`...)
-		b = strconv.AppendBool(b, bool(v.Pending))
-		b = append(b, ',')
-	}
-	return closed(b, '}')
-}
-
-func (e *encoder) appendSnapshotSchedule(b []byte, v *client.SnapshotSchedule) []byte {
-	_ = struct {
-		EverySeconds int
-		Keep         int
-		Due          time.Time
-		Saved        time.Time
-		Late         bool
-		Failing      bool
-		Problem      string
-		KeepsAll     bool
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"every_seconds":`...)
-	b = strconv.AppendInt(b, int64(v.EverySeconds), 10)
-	b = append(b, ',')
-	b = append(b, `"keep":`...)
-	b = strconv.AppendInt(b, int64(v.Keep), 10)
-	b = append(b, ',')
-	b = append(b, `"due":`...)
-	b = append(v.Due.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-	b = append(b, ',')
-	if !v.Saved.IsZero() {
-		b = append(b, `"saved":`...)
-		b = append(v.Saved.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
-		b = append(b, ',')
-	}
-	if v.Late {
-		b = append(b, `"late":`...)
-		b = strconv.AppendBool(b, bool(v.Late))
-		b = append(b, ',')
-	}
-	if v.Failing {
-		b = append(b, `"failing":`...)
-		b = strconv.AppendBool(b, bool(v.Failing))
-		b = append(b, ',')
-	}
-	if v.Problem != "" {
-		b = append(b, `"problem":`...)
-		b = appendString(b, v.Problem)
-		b = append(b, ',')
-	}
-	if v.KeepsAll {
-		b = append(b, `"keeps_all":`...)
-		b = strconv.AppendBool(b, bool(v.KeepsAll))
-		b = append(b, ',')
-	}
 	return closed(b, '}')
 }
 
@@ -1243,209 +1204,6 @@ func (e *encoder) appendRule(b []byte, v *client.Rule) []byte {
 			b = append(b, "null"...)
 		} else {
 			b = strconv.AppendInt(b, int64((*v.Term.TTLSeconds)), 10)
-		}
-		b = append(b, ',')
-	}
-	return closed(b, '}')
-}
-
-func (e *encoder) appendRuleSet(b []byte, v *client.RuleSet) []byte {
-	_ = struct {
-		ID    client.RuleSetID
-		Rules []client.RuleID
-		Ends  map[client.RuleID]time.Time
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"id":`...)
-	b = appendString(b, v.ID)
-	b = append(b, ',')
-	b = append(b, `"rules":`...)
-	if v.Rules == nil {
-		b = append(b, "null"...)
-	} else {
-		b = append(b, '[')
-		for i := range v.Rules {
-			b = appendString(b, v.Rules[i])
-			b = append(e.spill(b), ',')
-		}
-		b = closed(b, ']')
-	}
-	b = append(b, ',')
-	if len(v.Ends) > 0 {
-		b = append(b, `"ends":`...)
-		b = e.other(b, &v.Ends)
-		b = append(b, ',')
-	}
-	return closed(b, '}')
-}
-
-func (e *encoder) appendBlockCounts(b []byte, v *client.BlockCounts) []byte {
-	_ = struct {
-		Added      int
-		Removed    int
-		Outlasting int
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"added":`...)
-	b = strconv.AppendInt(b, int64(v.Added), 10)
-	b = append(b, ',')
-	b = append(b, `"removed":`...)
-	b = strconv.AppendInt(b, int64(v.Removed), 10)
-	b = append(b, ',')
-	b = append(b, `"outlasting":`...)
-	b = strconv.AppendInt(b, int64(v.Outlasting), 10)
-	b = append(b, ',')
-	return closed(b, '}')
-}
-
-func (e *encoder) appendEntryCounts(b []byte, v *client.EntryCounts) []byte {
-	_ = struct {
-		Added   int
-		Removed int
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"added":`...)
-	b = strconv.AppendInt(b, int64(v.Added), 10)
-	b = append(b, ',')
-	b = append(b, `"removed":`...)
-	b = strconv.AppendInt(b, int64(v.Removed), 10)
-	b = append(b, ',')
-	return closed(b, '}')
-}
-
-func (e *encoder) appendHolder(b []byte, v *client.Holder) []byte {
-	_ = struct {
-		Host           client.HostID
-		Name           string
-		Fenced         bool
-		LosesLeaseInMS int64
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"host":`...)
-	b = appendString(b, v.Host)
-	b = append(b, ',')
-	b = append(b, `"name":`...)
-	b = appendString(b, v.Name)
-	b = append(b, ',')
-	b = append(b, `"fenced":`...)
-	b = strconv.AppendBool(b, bool(v.Fenced))
-	b = append(b, ',')
-	if v.LosesLeaseInMS != 0 {
-		b = append(b, `"loses_lease_in_ms":`...)
-		b = strconv.AppendInt(b, int64(v.LosesLeaseInMS), 10)
-		b = append(b, ',')
-	}
-	return closed(b, '}')
-}
-
-func (e *encoder) appendAuditDetail(b []byte, v *client.AuditDetail) []byte {
-	_ = struct {
-		Action      string
-		Text        string
-		Group       client.GroupID
-		GroupName   string
-		Rule        *client.Rule
-		RuleSet     client.RuleSetID
-		Block       *client.Block
-		Expired     bool
-		VM          client.VMID
-		VMName      string
-		Address     string
-		AddressList *client.ListChange
-		ID          string
-		Name        string
-		Values      []client.AuditValue
-	}(*v) // If this does not compile, run go generate in this folder.
-	b = append(b, '{')
-	b = append(b, `"action":`...)
-	b = appendString(b, v.Action)
-	b = append(b, ',')
-	b = append(b, `"text":`...)
-	b = appendString(b, v.Text)
-	b = append(b, ',')
-	if v.Group != "" {
-		b = append(b, `"group":`...)
-		b = appendString(b, v.Group)
-		b = append(b, ',')
-	}
-	if v.GroupName != "" {
-		b = append(b, `"group_name":`...)
-		b = appendString(b, v.GroupName)
-		b = append(b, ',')
-	}
-	if v.Rule != nil {
-		b = append(b, `"rule":`...)
-		if v.Rule == nil {
-			b = append(b, "null"...)
-		} else {
-			b = e.appendRule(b, &(*v.Rule))
-		}
-		b = append(b, ',')
-	}
-	if v.RuleSet != "" {
-		b = append(b, `"rule_set":`...)
-		b = appendString(b, v.RuleSet)
-		b = append(b, ',')
-	}
-	if v.Block != nil {
-		b = append(b, `"block":`...)
-		if v.Block == nil {
-			b = append(b, "null"...)
-		} else {
-			b = e.appendBlock(b, &(*v.Block))
-		}
-		b = append(b, ',')
-	}
-	if v.Expired {
-		b = append(b, `"expired":`...)
-		b = strconv.AppendBool(b, bool(v.Expired))
-		b = append(b, ',')
-	}
-	if v.VM != "" {
-		b = append(b, `"vm":`...)
-		b = appendString(b, v.VM)
-		b = append(b, ',')
-	}
-	if v.VMName != "" {
-		b = append(b, `"vm_name":`...)
-		b = appendString(b, v.VMName)
-		b = append(b, ',')
-	}
-	if v.Address != "" {
-		b = append(b, `"address":`...)
-		b = appendString(b, v.Address)
-		b = append(b, ',')
-	}
-	if v.AddressList != nil {
-		b = append(b, `"address_list":`...)
-		if v.AddressList == nil {
-			b = append(b, "null"...)
-		} else {
-			b = e.appendListChange(b, &(*v.AddressList))
-		}
-		b = append(b, ',')
-	}
-	if v.ID != "" {
-		b = append(b, `"id":`...)
-		b = appendString(b, v.ID)
-		b = append(b, ',')
-	}
-	if v.Name != "" {
-		b = append(b, `"name":`...)
-		b = appendString(b, v.Name)
-		b = append(b, ',')
-	}
-	if len(v.Values) > 0 {
-		b = append(b, `"values":`...)
-		if v.Values == nil {
-			b = append(b, "null"...)
-		} else {
-			b = append(b, '[')
-			for i := range v.Values {
-				b = e.appendAuditValue(b, &v.Values[i])
-				b = append(e.spill(b), ',')
-			}
-			b = closed(b, ']')
 		}
 		b = append(b, ',')
 	}
@@ -1613,6 +1371,254 @@ func (e *encoder) appendAuditValue(b []byte, v *client.AuditValue) []byte {
 	if v.To != "" {
 		b = append(b, `"to":`...)
 		b = appendString(b, v.To)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendQuarantine(b []byte, v *client.Quarantine) []byte {
+	_ = struct {
+		By          client.Role
+		WholeTenant bool
+		ByRestore   bool
+		Suspends    bool
+		Since       time.Time
+		Reason      string
+		Pending     bool
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"by":`...)
+	b = appendString(b, v.By)
+	b = append(b, ',')
+	if v.WholeTenant {
+		b = append(b, `"whole_tenant":`...)
+		b = strconv.AppendBool(b, bool(v.WholeTenant))
+		b = append(b, ',')
+	}
+	if v.ByRestore {
+		b = append(b, `"by_restore":`...)
+		b = strconv.AppendBool(b, bool(v.ByRestore))
+		b = append(b, ',')
+	}
+	if v.Suspends {
+		b = append(b, `"suspends":`...)
+		b = strconv.AppendBool(b, bool(v.Suspends))
+		b = append(b, ',')
+	}
+	b = append(b, `"since":`...)
+	b = append(v.Since.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	if v.Reason != "" {
+		b = append(b, `"reason":`...)
+		b = appendString(b, v.Reason)
+		b = append(b, ',')
+	}
+	if v.Pending {
+		b = append(b, `"pending":`...)
+		b = strconv.AppendBool(b, bool(v.Pending))
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendLimits(b []byte, v *client.Limits) []byte {
+	_ = struct {
+		BandwidthMbit    int
+		PacketsPerSecond int
+		DiskIOPS         int
+		DiskMiBPerSecond int
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"bandwidth_mbit":`...)
+	b = strconv.AppendInt(b, int64(v.BandwidthMbit), 10)
+	b = append(b, ',')
+	b = append(b, `"packets_per_second":`...)
+	b = strconv.AppendInt(b, int64(v.PacketsPerSecond), 10)
+	b = append(b, ',')
+	b = append(b, `"disk_iops":`...)
+	b = strconv.AppendInt(b, int64(v.DiskIOPS), 10)
+	b = append(b, ',')
+	b = append(b, `"disk_mib_per_second":`...)
+	b = strconv.AppendInt(b, int64(v.DiskMiBPerSecond), 10)
+	b = append(b, ',')
+	return closed(b, '}')
+}
+
+func (e *encoder) appendRescue(b []byte, v *client.Rescue) []byte {
+	_ = struct {
+		Image   client.ImageID
+		DiskMiB int
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"image":`...)
+	b = appendString(b, v.Image)
+	b = append(b, ',')
+	if v.DiskMiB != 0 {
+		b = append(b, `"disk_mib":`...)
+		b = strconv.AppendInt(b, int64(v.DiskMiB), 10)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendRecovery(b []byte, v *client.Recovery) []byte {
+	_ = struct {
+		Snapshot client.SnapshotID
+		To       time.Time
+		Began    time.Time
+		Pending  bool
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"snapshot":`...)
+	b = appendString(b, v.Snapshot)
+	b = append(b, ',')
+	b = append(b, `"to":`...)
+	b = append(v.To.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	b = append(b, `"began":`...)
+	b = append(v.Began.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	if v.Pending {
+		b = append(b, `"pending":`...)
+		b = strconv.AppendBool(b, bool(v.Pending))
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendSnapshotSchedule(b []byte, v *client.SnapshotSchedule) []byte {
+	_ = struct {
+		EverySeconds int
+		Keep         int
+		Due          time.Time
+		Saved        time.Time
+		Late         bool
+		Failing      bool
+		Problem      string
+		KeepsAll     bool
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"every_seconds":`...)
+	b = strconv.AppendInt(b, int64(v.EverySeconds), 10)
+	b = append(b, ',')
+	b = append(b, `"keep":`...)
+	b = strconv.AppendInt(b, int64(v.Keep), 10)
+	b = append(b, ',')
+	b = append(b, `"due":`...)
+	b = append(v.Due.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	if !v.Saved.IsZero() {
+		b = append(b, `"saved":`...)
+		b = append(v.Saved.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if v.Late {
+		b = append(b, `"late":`...)
+		b = strconv.AppendBool(b, bool(v.Late))
+		b = append(b, ',')
+	}
+	if v.Failing {
+		b = append(b, `"failing":`...)
+		b = strconv.AppendBool(b, bool(v.Failing))
+		b = append(b, ',')
+	}
+	if v.Problem != "" {
+		b = append(b, `"problem":`...)
+		b = appendString(b, v.Problem)
+		b = append(b, ',')
+	}
+	if v.KeepsAll {
+		b = append(b, `"keeps_all":`...)
+		b = strconv.AppendBool(b, bool(v.KeepsAll))
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendRuleSet(b []byte, v *client.RuleSet) []byte {
+	_ = struct {
+		ID    client.RuleSetID
+		Rules []client.RuleID
+		Ends  map[client.RuleID]time.Time
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"id":`...)
+	b = appendString(b, v.ID)
+	b = append(b, ',')
+	b = append(b, `"rules":`...)
+	if v.Rules == nil {
+		b = append(b, "null"...)
+	} else {
+		b = append(b, '[')
+		for i := range v.Rules {
+			b = appendString(b, v.Rules[i])
+			b = append(e.spill(b), ',')
+		}
+		b = closed(b, ']')
+	}
+	b = append(b, ',')
+	if len(v.Ends) > 0 {
+		b = append(b, `"ends":`...)
+		b = e.other(b, &v.Ends)
+		b = append(b, ',')
+	}
+	return closed(b, '}')
+}
+
+func (e *encoder) appendBlockCounts(b []byte, v *client.BlockCounts) []byte {
+	_ = struct {
+		Added      int
+		Removed    int
+		Outlasting int
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"added":`...)
+	b = strconv.AppendInt(b, int64(v.Added), 10)
+	b = append(b, ',')
+	b = append(b, `"removed":`...)
+	b = strconv.AppendInt(b, int64(v.Removed), 10)
+	b = append(b, ',')
+	b = append(b, `"outlasting":`...)
+	b = strconv.AppendInt(b, int64(v.Outlasting), 10)
+	b = append(b, ',')
+	return closed(b, '}')
+}
+
+func (e *encoder) appendEntryCounts(b []byte, v *client.EntryCounts) []byte {
+	_ = struct {
+		Added   int
+		Removed int
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"added":`...)
+	b = strconv.AppendInt(b, int64(v.Added), 10)
+	b = append(b, ',')
+	b = append(b, `"removed":`...)
+	b = strconv.AppendInt(b, int64(v.Removed), 10)
+	b = append(b, ',')
+	return closed(b, '}')
+}
+
+func (e *encoder) appendHolder(b []byte, v *client.Holder) []byte {
+	_ = struct {
+		Host           client.HostID
+		Name           string
+		Fenced         bool
+		LosesLeaseInMS int64
+	}(*v) // If this does not compile, run go generate in this folder.
+	b = append(b, '{')
+	b = append(b, `"host":`...)
+	b = appendString(b, v.Host)
+	b = append(b, ',')
+	b = append(b, `"name":`...)
+	b = appendString(b, v.Name)
+	b = append(b, ',')
+	b = append(b, `"fenced":`...)
+	b = strconv.AppendBool(b, bool(v.Fenced))
+	b = append(b, ',')
+	if v.LosesLeaseInMS != 0 {
+		b = append(b, `"loses_lease_in_ms":`...)
+		b = strconv.AppendInt(b, int64(v.LosesLeaseInMS), 10)
 		b = append(b, ',')
 	}
 	return closed(b, '}')

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -14,6 +15,8 @@ import (
 
 // streamPiece is the most that a stream's reader must take within answerTime.
 const streamPiece = 64 << 10
+
+const sliceBytes = 3 * strconv.IntSize / 8
 
 // A Stream is an answer of lines that has no end. Between its sends it holds no turn, and only the memory of a small request.
 type Stream struct {
@@ -30,7 +33,8 @@ func (s *Server) OpenStream(ctx context.Context) (_ context.Context, _ *Stream, 
 }
 
 // Send passes whole lines on at once, if the caller may still read them. It fails if they are not taken in time.
-func (st *Stream) Send(texts ...[]byte) (err error) {
+// The texts have been charged for, or lie in what is shared.
+func (st *Stream) Send(texts [][]byte, in ...*Shared) (err error) {
 	c, a := st.caller, &st.caller.Answer
 	c.EndTurn()
 	defer st.release()
@@ -42,8 +46,14 @@ func (st *Stream) Send(texts ...[]byte) (err error) {
 		size += len(text)
 	}
 	if size >= smallAnswer {
-		if err := c.Charge(size); err != nil {
+		if err := c.Charge(cap(texts) * sliceBytes); err != nil {
 			return err
+		}
+		for _, shared := range in {
+			if !shared.hold(c) {
+				return Overloaded()
+			}
+			defer shared.release(c.Server)
 		}
 	}
 	if !a.following {

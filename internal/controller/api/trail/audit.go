@@ -129,12 +129,12 @@ func (s routes) audit(ctx context.Context, in *AuditRange, group, vm string) (*f
 		return nil, frame.Fail(client.CodeInvalid, "cursor", frame.NotACursor)
 	}
 	return out, InHistory(ctx, s.Server, func(ctx context.Context, v *history.View, newest id.Version) error {
-		f, err := s.resolveFilter(ctx, v, in, group, vm)
+		f, err := s.resolveFilter(ctx, v, in, group, vm, false)
 		if err != nil {
 			return err
 		}
 		q.Keys, q.Through, out.Body.Namesakes = f.keys, newest, f.namesakes
-		out.Body.Filter = client.AuditFilter{Group: f.want.Group, VM: f.want.VM, Token: f.token}
+		out.Body.Filter = client.AuditFilter{Group: f.want.group, VM: f.want.vm, Token: f.token}
 		if c.Tenant != id.Fleet {
 			out.Body.Filter.Tenant = client.TenantID(c.Tenant.String())
 		}
@@ -243,15 +243,17 @@ func EnforcedAt(ctx context.Context, s *frame.Server, records []*model.Record) (
 type filter struct {
 	keys      []history.Key
 	created   model.Time // the tenant's, if known
-	want      client.AuditDetail
+	want      subject
 	token     client.TokenID
 	namesakes []string
 	// unkeyed says that the keys leave out some of what is wanted.
 	unkeyed bool
 }
 
-func (f *filter) matches(d *client.AuditDetail) bool {
-	return cmp.Or(f.want.Group, d.Group) == d.Group && cmp.Or(f.want.VM, d.VM) == d.VM && cmp.Or(f.want.Address, d.Address) == d.Address
+func (f *filter) matches(d *client.AuditDetail) bool { return f.want.covers(subjectOf(d)) }
+
+func (want subject) covers(s subject) bool {
+	return cmp.Or(want.group, s.group) == s.group && cmp.Or(want.vm, s.vm) == s.vm && cmp.Or(want.address, s.address) == s.address
 }
 
 // mayLack reports whether a gap reaches into the tenant's life.
@@ -275,15 +277,21 @@ func wholeTrail(t id.Tenant) history.Query {
 	return history.Query{Keys: []history.Key{history.Tenant(t)}, Through: id.Forever}
 }
 
-// shows leaves out a record that has each of several objects' keys, but says nothing of them together.
-func (f *filter) shows(r *model.Record) bool {
-	objects := slices.DeleteFunc([]string{string(f.want.Group), string(f.want.VM), f.want.Address}, func(ref string) bool { return ref == "" })
-	return len(objects) < 2 && !f.unkeyed || len(describeRecord(nil, r, false, f.matches).Details) > 0
+// needsDetail reports whether the keys find too much. A record may have each of several objects' keys, but say nothing of them together.
+func (f *filter) needsDetail() bool {
+	return f.unkeyed || model.CountTrue(f.want.group != "", f.want.vm != "", f.want.address != "") > 1
 }
 
-// addAddress gives no key for an address that the tenant has had both in a range and from a pool, since each use has its own.
-func (f *filter) addAddress(ctx context.Context, v *history.View, t id.Tenant, a policy.Addr) error {
-	f.want.Address = a.String()
+func (f *filter) shows(r *model.Record) bool {
+	return !f.needsDetail() || len(describeRecord(nil, r, false, f.matches).Details) > 0
+}
+
+// addAddress gives no key for an address that the tenant has had both in a range and from a pool, or may yet have, since each use has its own.
+func (f *filter) addAddress(ctx context.Context, v *history.View, t id.Tenant, a policy.Addr, follows bool) error {
+	f.want.address = a.String()
+	if f.unkeyed = follows && t != id.Fleet; f.unkeyed {
+		return nil
+	}
 	ranged, err := v.Last(ctx, history.RangedAddress(t, a))
 	if ranged == nil {
 		f.keys = append(f.keys, history.Address(a))
@@ -296,7 +304,7 @@ func (f *filter) addAddress(ctx context.Context, v *history.View, t id.Tenant, a
 	return err
 }
 
-func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {
+func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string, follows bool) (f filter, err error) {
 	c, group, vm := frame.CallerOf(ctx), view.GroupRef(groupText), view.VMRef(vmText)
 	var exists bool
 	s.Backend.Peek(func(st *store.View) {
@@ -321,7 +329,7 @@ func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRan
 		if err != nil {
 			return f, err
 		}
-		if err := f.addAddress(ctx, v, c.Tenant, a); err != nil {
+		if err := f.addAddress(ctx, v, c.Tenant, a, follows); err != nil {
 			return f, err
 		}
 	}
@@ -341,7 +349,7 @@ func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRan
 				return f, cmp.Or[error](err, f.unknown(v, c.Tenant, "group", groupText))
 			}
 		}
-		f.keys, f.want.Group = append(f.keys, history.Group(c.Tenant, group.ID)), client.GroupID(group.ID.String())
+		f.keys, f.want.group = append(f.keys, history.Group(c.Tenant, group.ID)), client.GroupID(group.ID.String())
 	}
 	if vmText != "" {
 		if vm.Name != "" || vm.ID == 0 {
@@ -351,7 +359,7 @@ func (s routes) resolveFilter(ctx context.Context, v *history.View, in *AuditRan
 				return f, cmp.Or[error](err, f.unknown(v, c.Tenant, "VM", vmText))
 			}
 		}
-		f.keys, f.want.VM = append(f.keys, history.VM(c.Tenant, vm.ID)), client.VMID(vm.ID.String())
+		f.keys, f.want.vm = append(f.keys, history.VM(c.Tenant, vm.ID)), client.VMID(vm.ID.String())
 	}
 	if groupText+vmText == "" && (c.Tenant != id.Fleet || len(f.keys) == 0) {
 		f.keys = append(f.keys, history.Tenant(c.Tenant))

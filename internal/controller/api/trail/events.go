@@ -60,8 +60,11 @@ func (s routes) eventRoutes() {
 // reader is one stream of events. It takes them from the history's feed, and from the files whatever that no longer has.
 type reader struct {
 	routes
-	selection
-	stream *frame.Stream
+	filter
+	// tenant may be history.AnyTenant.
+	tenant             id.Tenant
+	operator, narrowed bool
+	stream             *frame.Stream
 	// sent is the version up to which it has had all.
 	sent id.Version
 }
@@ -106,7 +109,7 @@ func (r *reader) begin(ctx context.Context, in *EventRange, group, vm string) er
 		return err
 	}
 	return InHistory(ctx, r.Server, func(ctx context.Context, v *history.View, _ id.Version) (err error) {
-		r.filter, err = r.resolveFilter(ctx, v, &AuditRange{Token: in.Token, Address: in.Address}, group, vm)
+		r.filter, err = r.resolveFilter(ctx, v, &AuditRange{Token: in.Token, Address: in.Address}, group, vm, true)
 		return err
 	})
 }
@@ -131,8 +134,8 @@ func (r *reader) setHeaders(out huma.Context) {
 	if r.tenant != id.Fleet && r.tenant != history.AnyTenant {
 		set(client.EventsTenantHeader, r.tenant.String())
 	}
-	set(client.EventsGroupHeader, string(r.want.Group))
-	set(client.EventsVMHeader, string(r.want.VM))
+	set(client.EventsGroupHeader, string(r.want.group))
+	set(client.EventsVMHeader, string(r.want.vm))
 }
 
 // follow returns only with an error.
@@ -148,12 +151,12 @@ func (r *reader) follow(ctx context.Context) error {
 				return err
 			}
 		}
-		texts := r.textsOf(unread.Batches)
+		texts, shared := r.textsOf(unread.Batches)
 		if r.sent = max(r.sent, unread.Through); texts == nil && owesLine {
 			texts = [][]byte{bookmark(r.sent)}
 		}
 		if owesLine = false; texts != nil {
-			if err := r.stream.Send(texts...); err != nil {
+			if err := r.stream.Send(texts, shared...); err != nil {
 				return err
 			}
 			quiet.Reset(client.BookmarkEvery)
@@ -175,26 +178,37 @@ func (r *reader) follow(ctx context.Context) error {
 	}
 }
 
-func (r *reader) textsOf(batches []*history.Batch) (texts [][]byte) {
+func (r *reader) textsOf(batches []*history.Batch) (texts pieces, shared []*frame.Shared) {
 	for _, b := range batches {
-		write := func() []byte { return r.lines(r.Calendar(), b.Records, r.sent) }
-		var text []byte
-		if r.narrowed || b.Records[0].Version <= r.sent {
-			text = write()
-		} else {
-			text = b.Text(r.operator, write)
-		}
-		if len(text) > 0 {
-			texts = append(texts, text)
+		text := history.FormOf(b, r.operator, func() *eventText { return r.describe(b.Records) })
+		if own := r.choose(text); own != nil {
+			texts, shared = append(texts, own...), append(shared, &text.Shared)
 		}
 	}
-	return texts
+	return texts, shared
+}
+
+func (r *reader) describe(records []*model.Record) *eventText {
+	return describeEvents(r.Calendar(), records, r.tenant, r.operator)
+}
+
+// choose returns nil if the reader is shown nothing.
+func (r *reader) choose(text *eventText) pieces {
+	switch {
+	case r.narrowed:
+		return text.matching(&r.filter, r.sent)
+	case text.firstAfter(r.sent) > 0:
+		return text.all(r.sent)
+	case len(text.whole()) == 0:
+		return nil
+	}
+	return pieces{text.whole()}
 }
 
 // catchUp sends from the files, a page at a time.
 func (r *reader) catchUp(ctx context.Context, through id.Version) error {
 	for r.sent < through {
-		var text []byte
+		var texts pieces
 		reached := through
 		err := InHistory(ctx, r.Server, func(ctx context.Context, v *history.View, _ id.Version) (err error) {
 			q := history.Query{Keys: r.keys, After: r.sent, Through: through}
@@ -206,16 +220,18 @@ func (r *reader) catchUp(ctx context.Context, through id.Version) error {
 			}
 			var records []*model.Record
 			records, reached, err = readVersions(ctx, v, q)
-			text = r.lines(r.Calendar(), records, r.sent)
+			if err == nil { // It has charged for their text.
+				texts = r.choose(r.describe(records))
+			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		if r.sent = reached; len(text) == 0 {
-			text = bookmark(reached)
+		if r.sent = reached; texts == nil {
+			texts = pieces{bookmark(reached)}
 		}
-		if err := r.stream.Send(text); err != nil {
+		if err := r.stream.Send(texts); err != nil {
 			return err
 		}
 	}
