@@ -22,10 +22,22 @@ type scope struct {
 type scoper struct {
 	scope
 	limit int // of hosts, past which the scope is all
+	// steps is how many more groups and rules may be looked at, past which the scope is all too.
+	steps int
 	// A slot that bears the present mark has been added, and so have the hosts of each of groups.
 	mark   uint64
 	marks  []uint64
 	groups map[id.Group]struct{}
+}
+
+// Each edit can concern every rule of its tenant. These keep the search in proportion to the change.
+const stepsOfChange, stepsOfEdit = 4096, 16
+
+// step reports whether to go on searching.
+func (s *scoper) step() bool {
+	s.steps--
+	s.all = s.all || s.steps < 0
+	return !s.all
 }
 
 func (s *scoper) begin(slots, limit int) {
@@ -34,7 +46,7 @@ func (s *scoper) begin(slots, limit int) {
 		s.groups = map[id.Group]struct{}{}
 	}
 	clear(s.groups)
-	s.mark++
+	s.mark, s.steps = s.mark+1, stepsOfChange
 	s.scope, s.limit, s.marks = scope{hosts: s.hosts[:0]}, limit, Grown(s.marks, slot(slots))
 }
 
@@ -76,7 +88,7 @@ func (s *scoper) addGroup(w *window, g id.Group) (hasHosts bool) {
 func (l *Ledger) concernGroups(w *window, groups set) {
 	w.index.runs(groups, func(r run) bool {
 		l.prefetcher.readHosts(w, r)
-		for i := 0; i < r.len() && !l.scoper.all; i++ {
+		for i := 0; i < r.len() && l.scoper.step(); i++ {
 			l.scoper.addGroup(w, id.Group(r.at(i)))
 		}
 		return !l.scoper.all
@@ -96,6 +108,7 @@ func (l *Ledger) concern(w *window, op *policy.Op, was *policy.VM) {
 	if l.scoper.all {
 		return
 	}
+	l.scoper.steps += stepsOfEdit
 	if op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock || op.Kind == policy.Renamed || op.EditsRange() {
 		l.scoper.all = true // A block or a range is of every VM, and any VM may use a name.
 		return
@@ -159,7 +172,7 @@ func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
 		if !sameEgress {
 			w.facts.Rules(target, policy.Egress, func(r policy.Rule, _ policy.Time) bool {
 				l.concernResponders(w, &r)
-				return !l.scoper.all
+				return l.scoper.step()
 			})
 		}
 	}

@@ -201,3 +201,35 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 		t.Errorf("only %d of %d changes concerned under half of the tenant's hosts", narrow, changes)
 	}
 }
+
+func TestTheSearchForAChangesHostsIsInProportionToItsEdits(t *testing.T) {
+	const joined, vms, admitters id.Group = 1, 200, 600
+	l := NewLedger()
+	l.Next()
+	var ops []policy.Op
+	for h := range id.Host(hosts) {
+		l.AddHost(h+1, fmt.Sprint("rack", h))
+		ops = append(ops, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: id.VM(1000 + h), Addr: firstAddr + 1000 + policy.Addr(h), Host: h + 1}})
+	}
+	put := func(from, to id.Group, groups ...id.Group) (ops []policy.Op) {
+		for i := from; i < to; i++ {
+			ops = append(ops, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: id.VM(i + 1), Addr: firstAddr + policy.Addr(i), Host: 1, Groups: groups}})
+		}
+		return ops
+	}
+	for g := range admitters {
+		ops = append(ops, policy.Op{Kind: policy.AddRule, Group: joined + 1 + g, Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: 65535, Peer: joined}})
+	}
+	concerned := func(ops []policy.Op) int {
+		l.Next()
+		l.Change(tenant, ops)
+		return len(l.Awaits(l.Events().Barriers[0]))
+	}
+	concerned(append(ops, put(0, vms)...))
+	if got := concerned(put(0, 1, joined)); got != 1 {
+		t.Errorf("one VM's joining concerns %d hosts, and not its own alone", got)
+	}
+	if got := concerned(put(1, vms, joined)); got != hosts {
+		t.Errorf("%d VMs' joining concerns %d hosts, so %d rules were looked at for each", vms, got, admitters)
+	}
+}
