@@ -27,6 +27,8 @@ func diskCommand() *cobra.Command {
 		deleteDisk := s.Client.DeleteDisk
 		if token.Tenant != "" {
 			deleteDisk = s.Tenant.DeleteDisk
+		} else if err := s.checkDisksOfTenant(args...); err != nil {
+			return err
 		}
 		for _, disk := range args {
 			if err := s.printDone(deleteDisk(s.Context(), client.DiskID(disk)), "its host has been told to delete %s", disk); err != nil {
@@ -36,6 +38,9 @@ func diskCommand() *cobra.Command {
 		return nil
 	})
 	cutPower := Command("cut-power DISK", "End a guest that still runs on a kept disk (operators only)", func(s *Session, args []string) error {
+		if err := s.checkDisksOfTenant(args[0]); err != nil {
+			return err
+		}
 		return s.printDone(s.Client.CutPowerOnDisk(s.Context(), client.DiskID(args[0])), "its host has been told to cut the power of any guest on %s", args[0])
 	})
 	return parent("disk", "List, export, import, reset and delete VMs' disks", diskList(), diskExport(), diskImport(), reset, diskAccept(), cutPower, remove)
@@ -51,10 +56,30 @@ func diskAccept() *cobra.Command {
 	})
 }
 
+// checkDisksOfTenant comes before a route of the whole fleet, which would take another tenant's disk though the operator has named one.
+func (s *Session) checkDisksOfTenant(ids ...string) error {
+	if tenantFlag(s.Command) == "" {
+		return nil
+	}
+	own := map[string]bool{}
+	for d, err := range s.Tenant.Disks(s.Context()) {
+		if err != nil {
+			return err
+		}
+		own[string(d.ID)] = true
+	}
+	for _, disk := range ids {
+		if !own[fold.Text(disk)] {
+			return fmt.Errorf("tenant %s has no disk %s: name its tenant, or none with --tenant or PALISADE_TENANT", tenantFlag(s.Command), disk)
+		}
+	}
+	return nil
+}
+
 // diskNamed takes a disk's id, or the VM that boots from the disk.
 func diskNamed(s *Session, name string) (client.DiskID, error) {
 	if _, isID := id.ParseDisk(name); isID {
-		return client.DiskID(name), nil
+		return client.DiskID(name), s.checkDisksOfTenant(name)
 	}
 	vm, err := s.Tenant.VM(s.Context(), client.VMID(name))
 	if err != nil {
@@ -85,8 +110,14 @@ func diskList() *cobra.Command {
 		disks := s.Tenant.Disks(s.Context())
 		if all || filter.Host != "" {
 			disks = s.Client.Disks(s.Context(), filter)
-		} else if kept {
-			disks = keptOnly(disks)
+		}
+		disks = disksThat(disks, func(d client.Disk) bool { return !kept || d.State == client.DiskKept })
+		if s.Flags().Changed("tenant") {
+			named, err := s.Tenant.Get(s.Context())
+			if err != nil {
+				return err
+			}
+			disks = disksThat(disks, func(d client.Disk) bool { return d.Tenant == named.ID })
 		}
 		return PrintList(s, disks, "ID STATE SIZE TENANT VM HOST GENERATION PROBLEM", func(d client.Disk) []any {
 			if d.Stray {
@@ -104,10 +135,10 @@ func diskList() *cobra.Command {
 	return cmd
 }
 
-func keptOnly(disks iter.Seq2[client.Disk, error]) iter.Seq2[client.Disk, error] {
+func disksThat(disks iter.Seq2[client.Disk, error], keep func(client.Disk) bool) iter.Seq2[client.Disk, error] {
 	return func(yield func(client.Disk, error) bool) {
 		for d, err := range disks {
-			if (err != nil || d.State == client.DiskKept) && !yield(d, err) {
+			if (err != nil || keep(d)) && !yield(d, err) {
 				return
 			}
 		}

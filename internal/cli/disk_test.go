@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -89,5 +90,13 @@ func TestATenantSeesItsKeptDisksAndItsDeletionNamesThem(t *testing.T) {
 	acme.sees("disk list", both)
 	acme.sees("disk list --kept", `^ID[^\n]*\n([^\n]* kept [^\n]*\n){2}$`)
 	acme.fails("disk delete "+disks[0], "only an operator")
+	operator.sees("tenant create globex", "")
+	operator.sees("disk list --kept --host host-1 -t acme", both)
+	operator.sees("disk list --kept --host host-1 -t globex", `^[^\n]*\n?$`)
+	for _, command := range []string{"delete DISK", "cut-power DISK", "accept DISK", "export --kept DISK " + filepath.Join(t.TempDir(), "disk")} {
+		operator.fails("disk -t globex "+strings.Replace(command, "DISK", disks[0], 1), "globex has no disk")
+	}
+	operator.fails("console --print -t globex", "no use for --tenant")
+	operator.fails("vm moves -t globex", "no use for --tenant")
 	operator.sees("tenant delete acme --with-vms", `^(disk d-\w+ of VM (db|gone) stays on host host-1: [^\n]*only copy[^\n]*\n){2}version`)
 }

@@ -26,6 +26,9 @@ func diskExport() *cobra.Command {
 			to := meteredFile{file, newMeter(s, "exporting", "", 0)}
 			defer func() { to.meter.end(); length = to.meter.done }()
 			if kept {
+				if err := s.checkDisksOfTenant(args[0]); err != nil {
+					return err
+				}
 				return s.Client.ExportKeptDisk(s.Context(), client.DiskID(args[0]), to)
 			}
 			return s.Tenant.ExportDisk(s.Context(), client.VMID(args[0]), to)

@@ -102,6 +102,7 @@ func vmMoves() *cobra.Command {
 		})
 	})
 	cmd.Flags().StringVar((*string)(&host), "host", "", "only those that leave or reach this host")
+	cmd.Annotations[takesTenant] = "no"
 	return cmd
 }
 

@@ -33,6 +33,7 @@ func webConsoleCommand() *cobra.Command {
 The link does not hold your token. Its session has your token's rights, and ends after 12 hours, when you sign out, or with that token.
 For a VM's serial console, see "palisade vm console".`
 	cmd.Flags().BoolVar(&onlyPrint, "print", false, "only print the link, and start no browser")
+	cmd.Annotations[takesTenant] = "no" // The link has all of the token's rights.
 	return cmd
 }
 
