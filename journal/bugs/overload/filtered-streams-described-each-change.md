@@ -15,6 +15,6 @@ A tenant's stream judges an address by each change's details.
 
 **Cost.** An event's `details` now come last in their object. A stream with `?address=` that resumes reads its tenant's whole trail since that version.
 
-**What is left.** Idle streams still count against the share that a resuming reader needs, and an operator's filtered stream has no outcomes. Both are known issues.
+**What is left.** Idle streams still count against their token's share, so beside 9,900 of them the trail's page with a very large change is refused. An operator's filtered stream has no outcomes, which is a known issue.
 
 **Test.** `TestALargeChangeIsDescribedOnceForAllItsFilteredReaders` and `TestAFilteredStreamIsASelectionFromTheWhole`.

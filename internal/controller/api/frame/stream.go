@@ -22,7 +22,8 @@ const sliceBytes = 3 * strconv.IntSize / 8
 type Stream struct {
 	caller *Caller
 	// held is what the request was charged for at its start.
-	held int
+	held      int
+	unflushed int // bytes
 }
 
 // OpenStream returns a context that also ends if this controller loses touch with the cluster, since it would then hear of nothing more.
@@ -32,58 +33,74 @@ func (s *Server) OpenStream(ctx context.Context) (_ context.Context, _ *Stream, 
 	return ctx, &Stream{caller: c, held: c.Charged}, leave
 }
 
-// Send passes whole lines on at once, if the caller may still read them. It fails if they are not taken in time.
+// Write adds whole lines to the next Flush, if the caller may still read them. It fails if they are not taken in time.
 // The texts have been charged for, or lie in what is shared.
-func (st *Stream) Send(texts [][]byte, in ...*Shared) (err error) {
+func (st *Stream) Write(texts [][]byte, in *Shared) error {
 	c, a := st.caller, &st.caller.Answer
-	c.EndTurn()
 	defer st.release()
-	if c.Server.Backend.Peek(func(v *store.View) { err = c.authenticate(v) }); err != nil {
-		return err
-	}
 	size := 0
 	for _, text := range texts {
 		size += len(text)
 	}
-	if size >= smallAnswer {
+	if size >= smallAnswer && in != nil {
 		if err := c.Charge(cap(texts) * sliceBytes); err != nil {
 			return err
 		}
-		for _, shared := range in {
-			if !shared.hold(c) {
-				return Overloaded()
-			}
-			defer shared.release(c.Server)
+		if !in.hold(c) {
+			return Overloaded()
+		}
+		defer in.release(c.Server)
+	}
+	if st.unflushed == 0 {
+		if err := st.begin(); err != nil {
+			return err
 		}
 	}
-	if !a.following {
+	for _, text := range texts {
+		for len(text) > 0 {
+			if st.unflushed%streamPiece == 0 {
+				a.Allow(answerTime)
+			}
+			n, err := a.ResponseWriter.Write(text[:min(len(text), streamPiece-st.unflushed%streamPiece)])
+			if err != nil {
+				return st.cutOff(err)
+			}
+			text, st.unflushed = text[n:], st.unflushed+n
+		}
+	}
+	return nil
+}
+
+func (st *Stream) begin() (err error) {
+	c, a := st.caller, &st.caller.Answer
+	c.EndTurn()
+	if c.Server.Backend.Peek(func(v *store.View) { err = c.authenticate(v) }); err == nil && !a.following {
 		a.Header().Set("Content-Type", client.LinesType)
 		a.Header().Set("X-Accel-Buffering", "no") // for proxies
 		a.Begin()
 		a.following = true
 	}
-	c.spend(meter.Request + time.Duration(size)*answerByte)
-	a.Allow(answerTime)
-	allowed := streamPiece
-	for _, text := range texts {
-		for len(text) > 0 {
-			if allowed == 0 {
-				a.Allow(answerTime)
-				allowed = streamPiece
-			}
-			n, err := a.ResponseWriter.Write(text[:min(len(text), allowed)])
-			if err != nil {
-				return st.cutOff(err)
-			}
-			text, allowed = text[n:], allowed-n
-		}
-	}
-	control := http.NewResponseController(a.ResponseWriter)
+	return err
+}
+
+// Flush passes on all that has been written.
+func (st *Stream) Flush() error {
+	st.caller.spend(meter.Request + time.Duration(st.unflushed)*answerByte)
+	st.unflushed = 0
+	control := http.NewResponseController(st.caller.Answer.ResponseWriter)
 	if err := control.Flush(); err != nil {
 		return st.cutOff(err)
 	}
 	_ = control.SetWriteDeadline(time.Time{}) // only a test's writer has none
 	return nil
+}
+
+// Send writes lines that have been charged for, and flushes them.
+func (st *Stream) Send(texts ...[]byte) error {
+	if err := st.Write(texts, nil); err != nil {
+		return err
+	}
+	return st.Flush()
 }
 
 func (st *Stream) cutOff(err error) error {

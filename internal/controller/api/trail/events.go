@@ -151,14 +151,14 @@ func (r *reader) follow(ctx context.Context) error {
 				return err
 			}
 		}
-		texts, shared := r.textsOf(unread.Batches)
-		if r.sent = max(r.sent, unread.Through); texts == nil && owesLine {
-			texts = [][]byte{bookmark(r.sent)}
+		sent, err := r.send(unread.Batches)
+		if r.sent = max(r.sent, unread.Through); err == nil && !sent && owesLine {
+			sent, err = true, r.stream.Send(bookmark(r.sent))
 		}
-		if owesLine = false; texts != nil {
-			if err := r.stream.Send(texts, shared...); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
+		}
+		if owesLine = false; sent {
 			quiet.Reset(client.BookmarkEvery)
 		}
 		gap := time.Duration(unread.Subscribers-1) * readerGap
@@ -178,14 +178,21 @@ func (r *reader) follow(ctx context.Context) error {
 	}
 }
 
-func (r *reader) textsOf(batches []*history.Batch) (texts pieces, shared []*frame.Shared) {
+// send reports whether the reader is shown anything of some batches.
+func (r *reader) send(batches []*history.Batch) (sent bool, _ error) {
 	for _, b := range batches {
 		text := history.FormOf(b, r.operator, func() *eventText { return r.describe(b.Records) })
 		if own := r.choose(text); own != nil {
-			texts, shared = append(texts, own...), append(shared, &text.Shared)
+			if err := r.stream.Write(own, &text.Shared); err != nil {
+				return sent, err
+			}
+			sent = true
 		}
 	}
-	return texts, shared
+	if !sent {
+		return false, nil
+	}
+	return true, r.stream.Flush()
 }
 
 func (r *reader) describe(records []*model.Record) *eventText {
@@ -231,7 +238,7 @@ func (r *reader) catchUp(ctx context.Context, through id.Version) error {
 		if r.sent = reached; texts == nil {
 			texts = pieces{bookmark(reached)}
 		}
-		if err := r.stream.Send(texts); err != nil {
+		if err := r.stream.Send(texts...); err != nil {
 			return err
 		}
 	}
