@@ -1,9 +1,10 @@
 #!/bin/bash
-# Runs the go command on the bridge's source, as in `bridge/go.sh build -o "$PWD/bin/" ./cmd/palisade-bridge`.
+# Runs the go command on a bridge's source, as in `bridge/go.sh 0.5 build -o "$PWD/bin/" ./cmd/palisade-bridge`.
 set -euo pipefail
+[[ $1 == 0.* ]] || set -- 0.5 "$@"
 source=$(mktemp -d)
 trap 'rm -rf "$source"' EXIT
-"$(dirname "$0")/assemble.sh" "$source"
+"$(dirname "$0")/assemble.sh" "$1" "$source"
 cd "$source"
 # Without -trimpath, the build cache would hold a copy for each temporary folder.
-GOFLAGS="${GOFLAGS:-} -trimpath -buildvcs=false" go "$@"
+GOFLAGS="${GOFLAGS:-} -trimpath -buildvcs=false" go "${@:2}"

@@ -28,12 +28,14 @@ for ARCH in amd64 arm64; do
 	name=palisade_${VERSION}_linux_$ARCH
 	STAGE=dist/$name
 	for_target go build -trimpath -ldflags='-s -w' -o "$STAGE/" ./cmd/palisade
-	for_target bridge/go.sh build -ldflags='-s -w' -o "$PWD/$STAGE/" ./cmd/palisade-bridge
+	for_target bridge/go.sh 0.5 build -ldflags='-s -w' -o "$PWD/$STAGE/" ./cmd/palisade-bridge
+	for_target bridge/go.sh 0.6 build -ldflags='-s -w' -o "$PWD/$STAGE/palisade-bridge-0.6" ./cmd/palisade-handover
 	cp -r LICENSE CHANGELOG.md docs dist/completions packaging/*.service packaging/{alerts.yml,dashboard.json,*.conf} "$STAGE"
 	{
 		echo "xterm.js internal/controller/console/static/xterm"
 		for_target go list -deps -f "$modules" ./cmd/palisade
-		for_target bridge/go.sh list -deps -f "$modules" ./cmd/palisade-bridge
+		for_target bridge/go.sh 0.5 list -deps -f "$modules" ./cmd/palisade-bridge
+		for_target bridge/go.sh 0.6 list -deps -f "$modules" ./cmd/palisade-handover
 	} | notices >"$STAGE/THIRD-PARTY"
 	tar -C dist --owner=0 --group=0 -czf "$STAGE.tar.gz" "$name"
 	go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0 package --config packaging/nfpm.yaml --packager deb --target dist

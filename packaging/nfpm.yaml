@@ -19,6 +19,7 @@ scripts:
 contents:
   - {src: "${STAGE}/palisade", dst: /usr/bin/palisade, expand: true}
   - {src: "${STAGE}/palisade-bridge", dst: /usr/bin/palisade-bridge, expand: true}
+  - {src: "${STAGE}/palisade-bridge-0.6", dst: /usr/bin/palisade-bridge-0.6, expand: true}
   - {src: packaging/*.service, dst: /lib/systemd/system/}
   - {src: packaging/50-palisade.conf, dst: /usr/lib/sysctl.d/50-palisade.conf}
   - {src: dist/completions/palisade.bash, dst: /usr/share/bash-completion/completions/palisade}

@@ -60,11 +60,11 @@ func loneController(t *testing.T, archive string) oldRig {
 	return rigIn(t, bridgetest.Unpack(t, archive), "ctl")
 }
 
-// clusterOf050 runs that release until it has three voters, a controller without a vote, and the tenant.
-func clusterOf050(t *testing.T) (dir string) {
+// clusterOf runs a release until it has three voters, a controller without a vote, and the tenant.
+func clusterOf(t *testing.T, release string) (dir string) {
 	bridgetest.Program(t)
 	r := &rig{T: t, ctx: t.Context(), dir: t.TempDir()}
-	up := &local.Process{Name: "up", Dir: t.TempDir(), Binary: bridgetest.Release050(t), Args: []string{"up", "--dir", r.dir, "--replicas", "1", "--hosts", "1"}}
+	up := &local.Process{Name: "up", Dir: t.TempDir(), Binary: bridgetest.Release(t, release), Args: []string{"up", "--dir", r.dir, "--replicas", "1", "--hosts", "1"}}
 	r.ok(up.Start())
 	defer up.Kill()
 	r.eventually("the old cluster has its host", func() bool { out, _ := r.try("", "host", "list"); return strings.Contains(out, "held") })
@@ -153,11 +153,16 @@ func (r oldRig) expectUpgraded(controllers ...*local.Process) {
 		r.Errorf("the operators' trail is:\n%s", trail)
 	}
 	for _, c := range controllers {
-		r.eventually(c.Name+" deletes its old log", func() bool { return !has(c, "data/before-0.7") && !has(c, "data/handover") })
+		r.eventually(c.Name+" deletes its old log", func() bool { return !has(c, "data/before-0.7") && !hasHandover(c) })
 	}
 }
 
 func has(c *local.Process, name string) bool {
 	_, err := os.Stat(filepath.Join(c.Dir, name))
 	return err == nil
+}
+
+func hasHandover(c *local.Process) bool {
+	files, _ := filepath.Glob(filepath.Join(c.DataDir(), "handover*"))
+	return len(files) > 0
 }

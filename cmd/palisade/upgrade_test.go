@@ -20,9 +20,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 )
 
+// lastOfEachBridge are the newest releases that the two bridges read.
+var lastOfEachBridge = []string{"0.5.0", "0.6.0"}
+
 func TestEachReleasesFolderAndBackupReachThisOne(t *testing.T) {
 	t.Parallel()
-	for _, release := range bridgetest.Releases {
+	for _, release := range append([]string{"0.6.0"}, bridgetest.Releases...) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			r := loneController(t, release)
@@ -32,8 +35,10 @@ func TestEachReleasesFolderAndBackupReachThisOne(t *testing.T) {
 			r.expectUpgraded(c)
 			r.run("--config", r.path("acme.json"), "group", "show", "web")
 			r.ok(c.Stop())
-			if out, err := exec.Command(bridgetest.Release050(t), "controller", "--dir", c.Dir).CombinedOutput(); err == nil {
-				t.Errorf("release 0.5.0 opens the upgraded folder: %s", out)
+			for _, old := range lastOfEachBridge {
+				if out, err := exec.CommandContext(r.ctx, bridgetest.Release(t, old), "controller", "--dir", c.Dir).CombinedOutput(); err == nil || r.ctx.Err() != nil {
+					t.Errorf("release %s opens the upgraded folder: %s", old, out)
+				}
 			}
 			for _, name := range []string{"ctl", "salvaged"} {
 				dir := r.path("from-" + name)
@@ -92,22 +97,31 @@ func (r oldRig) killAt(c *local.Process, folder, text string, event uint32) {
 
 func TestALoneControllerThatIsKilledAtAnyStepOfItsUpgradeLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, step := range upgradeSteps {
-		t.Run(step.name, func(t *testing.T) {
-			t.Parallel()
-			r := loneController(t, "0.4.0")
-			c := r.controllers[0]
-			r.killAt(c, step.folder, step.file, step.event)
-			r.run("controller", "salvage", "--dir", c.Dir, r.path("salvaged.backup"))
-			r.startAll(c)
-			r.expectUpgraded(c)
-		})
+	for _, release := range []string{"0.4.0", "0.6.0"} {
+		for _, step := range upgradeSteps {
+			t.Run(release+"/"+step.name, func(t *testing.T) {
+				t.Parallel()
+				r := loneController(t, release)
+				c := r.controllers[0]
+				r.killAt(c, step.folder, step.file, step.event)
+				r.run("controller", "salvage", "--dir", c.Dir, r.path("salvaged.backup"))
+				r.startAll(c)
+				r.expectUpgraded(c)
+			})
+		}
 	}
 }
 
 func TestAnUpgradeOfThreeVoters(t *testing.T) {
 	t.Parallel()
-	cluster := clusterOf050(t)
+	for _, release := range lastOfEachBridge {
+		t.Run(release, func(t *testing.T) { testThreeVoters(t, release) })
+	}
+}
+
+func testThreeVoters(t *testing.T, release string) {
+	t.Parallel()
+	cluster := clusterOf(t, release)
 	with := func(name string, test func(r oldRig, a, b, c *local.Process)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -123,11 +137,11 @@ func TestAnUpgradeOfThreeVoters(t *testing.T) {
 			r.expectUpgraded(a, b, c)
 		})
 	}
-	with("their logs end differently", testTailsThatDiffer)
+	with("their logs end differently", func(r oldRig, a, b, c *local.Process) { testTailsThatDiffer(r, release, a, b, c) })
 	with("one is down and returns", func(r oldRig, a, b, c *local.Process) {
 		r.startAll(a, b)
 		r.awaitLog(a, "the upgrade waits for a voter that is down")
-		if has(a, "data/handover") || has(b, "data/handover") {
+		if hasHandover(a) || hasHandover(b) {
 			r.Error("the log has ended without a voter that may have the only copy of a change")
 		}
 		r.startAll(c)
@@ -170,9 +184,9 @@ func TestAnUpgradeOfThreeVoters(t *testing.T) {
 var lastVersion = regexp.MustCompile(`(?s).*(?:with version|up to) (\d+)`)
 
 // One voter lacks a confirmed revocation, and another has a change that was never committed.
-func testTailsThatDiffer(r oldRig, a, b, c *local.Process) {
+func testTailsThatDiffer(r oldRig, release string, a, b, c *local.Process) {
 	for _, p := range r.controllers {
-		p.Binary = bridgetest.Release050(r.T)
+		p.Binary = bridgetest.Release(r.T, release)
 	}
 	r.startAll(a, b, c)
 	r.expectWhole(a, b, c)
@@ -236,12 +250,14 @@ func TestAnUpgradeStopsUntilTheUnclearedTenantsAreAccepted(t *testing.T) {
 
 func TestALoneControllerRefusesItsDataFromBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
-	r := loneController(t, "0.5.0")
-	c := r.controllers[0]
-	r.ok(os.CopyFS(r.path("old"), os.DirFS(c.DataDir())))
-	r.startAll(c)
-	r.expectUpgraded(c)
-	r.ok(errors.Join(c.Stop(), os.RemoveAll(c.DataDir()), os.Rename(r.path("old"), c.DataDir())))
-	r.refused("is an old copy", "", "controller", "--dir", c.Dir)
-	r.run("controller", "salvage", "--dir", c.Dir, r.path("salvaged.backup"))
+	for _, release := range lastOfEachBridge {
+		r := loneController(t, release)
+		c := r.controllers[0]
+		r.ok(os.CopyFS(r.path("old"), os.DirFS(c.DataDir())))
+		r.startAll(c)
+		r.expectUpgraded(c)
+		r.ok(errors.Join(c.Stop(), os.RemoveAll(c.DataDir()), os.Rename(r.path("old"), c.DataDir())))
+		r.refused("is an old copy", "", "controller", "--dir", c.Dir)
+		r.run("controller", "salvage", "--dir", c.Dir, r.path("salvaged.backup"))
+	}
 }

@@ -30,9 +30,12 @@ func DataDir(dir string) string { return filepath.Join(dir, "data") }
 
 // A Folder is a directory that this process alone may use, until Close or its death.
 type Folder struct {
-	dir  string
-	lock *flock.Flock
+	dir, dataDir string
+	lock         *flock.Flock
 }
+
+// Held is a folder that the process which runs this one has claimed, and whose data may have moved. It is not to be closed.
+func Held(dir, dataDir string) Folder { return Folder{dir: dir, dataDir: dataDir} }
 
 // LockFolder takes a folder without reading it.
 func LockFolder(dir string) (Folder, error) {
@@ -43,7 +46,7 @@ func LockFolder(dir string) (Folder, error) {
 	case !got:
 		return Folder{}, fmt.Errorf("%s is in use by another palisade process; stop that one first", dir)
 	}
-	return Folder{dir, lock}, nil
+	return Folder{dir, DataDir(dir), lock}, nil
 }
 
 // CreateFolder claims dir for a new node. The settings file is what makes a folder a node's, so it is
@@ -80,7 +83,7 @@ func OpenFolder(dir, settingsFile, remedy string, into any) (Folder, error) {
 func (f Folder) Close() error { return f.lock.Close() }
 
 // DataDir is the subfolder that the cluster can rebuild.
-func (f Folder) DataDir() string { return DataDir(f.dir) }
+func (f Folder) DataDir() string { return f.dataDir }
 
 // Path names a file in the folder.
 func (f Folder) Path(name string) string { return filepath.Join(f.dir, name) }

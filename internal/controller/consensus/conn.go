@@ -100,8 +100,9 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 	switch err := cbor.Unmarshal(frame, &c.said); {
 	case err != nil:
 		return nil, err
-	case c.said.Protocol != protocolVersion:
-		return nil, fmt.Errorf("replica %d speaks protocol %d, not %d", c.peer, c.said.Protocol, protocolVersion)
+	case c.said.Protocol != t.cfg.protocol():
+		t.cfg.noteSuccessor(&c.said)
+		return nil, fmt.Errorf("replica %d speaks protocol %d, not %d", c.peer, c.said.Protocol, t.cfg.protocol())
 	case c.said.Cluster != t.cfg.Cluster:
 		return nil, fmt.Errorf("replica %d belongs to cluster %q, not %q", c.peer, c.said.Cluster, t.cfg.Cluster)
 	}

@@ -153,6 +153,9 @@ func (a *applier) run(task core.Task) error {
 }
 
 func (a *applier) snapshotDue() bool {
+	if a.cfg.Closing != nil {
+		return false
+	}
 	if a.cfg.SnapshotAsked != nil && a.cfg.SnapshotAsked() {
 		return true
 	}

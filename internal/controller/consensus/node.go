@@ -87,6 +87,10 @@ type Config struct {
 	OnDown func(NodeID)
 	Log    *slog.Logger
 
+	// Closing is set on a replica that only ends its log for the next release. It hears none but its like, and takes no snapshot.
+	// The function is told of a replica that has a later release's log, and of that one's Imported.
+	Closing func(imported string)
+
 	// SnapshotEvery is the least number of commands between snapshots; 0 means 250,000.
 	SnapshotEvery int
 	// SnapshotAsked, if set, can bring the next snapshot forward. It is called after Apply, unless one is being saved.

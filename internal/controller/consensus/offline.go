@@ -42,29 +42,29 @@ type Salvaged struct {
 	Committed int
 	// Short says that the replica had applied entries that its log no longer has.
 	Short bool
+	// Differs, unless nil, says how the machine's results are not those that the log has confirmed. Salvage has stopped there.
+	Differs error
 }
 
-// Salvage loads all that a stopped replica holds into a fresh machine, to make a backup when most voters are lost.
-// It only reads. The result may lack acknowledged commands.
+// Salvage loads all that a stopped replica holds into a fresh machine. It only reads. The result may lack acknowledged commands.
+// The configuration's Checker, if there is one, is told to expect the log's last check, and is released as far as the checks agree.
 func Salvage(cfg Config, machine Machine) (found Salvaged, _ error) {
 	saved, err := readStore(cfg.Dir, cfg.Cluster)
 	if err != nil {
 		return found, err
 	}
-	if saved.Snapshot.Index > 0 {
-		if err := snapshotsOf(cfg.Dir).restore(saved.Snapshot, machine); err != nil {
-			return found, err
-		}
-	}
 	note, _ := os.ReadFile(cfg.AppliedFile) // a disk that has lost it is still worth salvaging
 	applied, count := decodeApplied(note, cfg.Cluster), 0
+	found.Short = !saved.Reaches(applied)
+	var replay core.Replay
+	var batches [][][]byte
 	for _, entry := range saved.Entries {
-		commands, err := core.Commands(entry)
+		commands, err := replay.Read(entry)
 		if err != nil {
 			return found, err
 		}
 		if len(commands) > 0 {
-			machine.Apply(commands)
+			batches = append(batches, commands)
 		}
 		// The log's own commit index is saved only with a later entry.
 		count += len(commands)
@@ -72,8 +72,33 @@ func Salvage(cfg Config, machine Machine) (found Salvaged, _ error) {
 			found.Committed = count
 		}
 	}
-	found.Short = !saved.Reaches(applied)
+	if cfg.Checker != nil {
+		cfg.Checker.Expect(replay.LastCheck())
+	}
+	if saved.Snapshot.Index > 0 {
+		if err := snapshotsOf(cfg.Dir).restore(saved.Snapshot, machine); err != nil {
+			return found, err
+		}
+		found.Differs = compare(&replay, cfg.Checker)
+	}
+	for ; len(batches) > 0 && found.Differs == nil; batches = batches[1:] {
+		machine.Apply(batches[0])
+		found.Differs = compare(&replay, cfg.Checker)
+	}
 	return found, nil
+}
+
+func compare(replay *core.Replay, checker Checker) error {
+	if checker == nil {
+		return nil
+	}
+	own, err := checker.Checks()
+	if err != nil {
+		return err
+	}
+	confirmed, differs := replay.Compare(own)
+	checker.Release(confirmed)
+	return differs
 }
 
 // readStore is openStore for a disk that must not change, and may be mounted so. It passes over a torn tail.

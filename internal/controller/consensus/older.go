@@ -18,16 +18,16 @@ import (
 // storeFolders are all that a data folder holds of a replica. The log comes last, since it tells whose they are.
 var storeFolders = []string{"snapshots", "log"}
 
-// HasOlderLog reports whether a data folder's log is that of an earlier release. Open reports a log that cannot be read.
-func HasOlderLog(dataDir string) bool {
+// OlderFormat is that of a data folder's log if an earlier release has written it, or else zero. Open reports a log that cannot be read.
+func OlderFormat(dataDir string) int {
 	dir := filepath.Join(dataDir, "log")
 	segments, _ := fileutil.ReadDir(dir, fileutil.WithExt(".wal"))
 	if len(segments) == 0 {
-		return false
+		return 0
 	}
 	file, err := os.Open(filepath.Join(dir, segments[0]))
 	if err != nil {
-		return false
+		return 0
 	}
 	defer file.Close()
 	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
@@ -37,10 +37,13 @@ func HasOlderLog(dataDir string) bool {
 			decoder.UpdateCRC(record.GetCrc())
 		case wal.MetadataType:
 			var found label
-			return cbor.Unmarshal(record.GetData(), &found) == nil && found.Format < storeFormat
+			if cbor.Unmarshal(record.GetData(), &found) != nil || found.Format >= storeFormat {
+				return 0
+			}
+			return found.Format
 		}
 	}
-	return false
+	return 0
 }
 
 // HasSnapshot reports whether a data folder has any. It checks none.

@@ -20,7 +20,7 @@ const (
 func (n *Node) standing(purpose lane) hello {
 	status := n.Status()
 	said := hello{
-		Protocol: protocolVersion, Cluster: n.cfg.Cluster, Lane: purpose, Addr: n.transport.address(n.cfg.ID), Release: release.Number, Imported: n.cfg.Imported,
+		Protocol: n.cfg.protocol(), Cluster: n.cfg.Cluster, Lane: purpose, Addr: n.transport.address(n.cfg.ID), Release: release.Number, Imported: n.cfg.Imported,
 		Sure: status.Sure, Commit: status.Commit, Applied: n.appliedIndex.Load(), DiskStuck: status.Writing >= stuckWrite, Checked: n.shown.Load().Agreed,
 	}
 	if err := n.Halted(); err != nil {

@@ -17,7 +17,7 @@ func UpgradeBackup(ctx context.Context, b *backup.Backup) (*backup.Backup, error
 	if !save.IsOlder(b.State) {
 		return b, nil
 	}
-	handed, err := askBridge[handover.Backup](ctx, handover.Backup{State: b.State, History: b.History, Altered: b.Altered}, "backup")
+	handed, err := askBridge[handover.Backup](ctx, bridgeOf05, handover.Backup{State: b.State, History: b.History, Altered: b.Altered}, "backup")
 	if err != nil {
 		return nil, fmt.Errorf("reading the backup's state: %w", err)
 	}

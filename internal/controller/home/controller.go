@@ -60,7 +60,7 @@ type controllerSettings struct {
 	FirstToken string `json:"first_token_sha256,omitempty"`
 	// Gone are the voters that the operator has declared lost for good.
 	Gone []consensus.NodeID `json:"gone,omitempty"`
-	// LogFormat is zero until a folder of a release before 0.6 has crossed the bridge. Imported is the digest of what it then imported, if anything.
+	// LogFormat is that of the last release to have made or upgraded the folder, and zero before 0.6. Imported is the digest of what an upgrade imported, if anything.
 	LogFormat int    `json:"log_format"`
 	Imported  string `json:"imported,omitempty"`
 }
@@ -79,6 +79,10 @@ func OpenController(dir string) (*Controller, error) {
 	var err error
 	if c.Folder, err = node.OpenFolder(dir, controllerFile, "`palisade init` or `palisade controller join`", &c.controllerSettings); err != nil {
 		return nil, err
+	}
+	if c.LogFormat > logFormat {
+		c.Close()
+		return nil, fmt.Errorf("%s is the folder of a later release; the only way back is to restore a backup of this one", dir)
 	}
 	// A restore that was cut off after it wrote the settings is whole, and its mark must not cover what is written from now on.
 	if err := errors.Join(endRestore(dir), c.loadCredentials()); err != nil {

@@ -1,22 +1,15 @@
 package home
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
-	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -73,84 +66,17 @@ type Salvaged struct {
 // Salvage writes all that the stopped controller's disk holds as a backup, and changes nothing there but to finish an import that was cut short.
 // The log of an earlier release gives a backup of that release.
 func (c *Controller) Salvage(ctx context.Context, w io.Writer) (Salvaged, error) {
-	if c.LogFormat != 0 && exists(c.handoverFile()) { // Neither log may be whole until that is done.
+	if _, found := c.bridgeWithHandover(); found && c.LogFormat == logFormat { // Neither log may be whole until that is done.
 		if err := c.finishUpgrade(nil); err != nil {
 			return Salvaged{}, err
 		}
 	}
-	if dataDir, found := c.unimportedLog(); found {
-		old, err := askBridge[handover.Salvaged](ctx, nil, "salvage", c.Path(""), dataDir)
+	if dataDir, b, found := c.unimportedLog(); found {
+		old, err := askBridge[handover.Salvaged](ctx, b, nil, "salvage", c.Path(""), dataDir)
 		if err == nil {
 			_, err = w.Write(old.Archive)
 		}
 		return Salvaged{id.Version(old.Committed), old.Short, old.Doubts}, err
 	}
-	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}}
-	log, err := consensus.Salvage(c.Consensus(nil), m)
-	if err := cmp.Or(err, m.err); err != nil {
-		return Salvaged{}, err
-	}
-	// Commands that were never committed say nothing of what the others had done by then.
-	var at model.Time
-	version := m.loaded
-	for _, command := range m.applied[:log.Committed] {
-		at, version = cmp.Or(command.at, at), command.version
-	}
-	if at == 0 {
-		at = m.history.Dated()
-	}
-	var taken time.Time
-	if at != 0 {
-		taken = m.state.Calendar().Date(at).Time()
-	}
-	doubts := backup.Doubts{Altered: m.doubts}
-	if version < m.state.Ledger().Version() {
-		doubts.DoubtedFrom = version + 1
-	}
-	return Salvaged{version, log.Short, m.doubts}, backup.Write(w, c.CA, taken, doubts, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
-		c.salvageUsage)
-}
-
-// salvaged is the state machine with nobody listening.
-type salvaged struct {
-	state   *state.Live
-	history history.Salvage
-	doubts  []string
-	loaded  id.Version // of the snapshot
-	applied []appliedCommand
-	err     error
-}
-
-// appliedCommand is the time that a command brought the clock to, and the state's version after it.
-type appliedCommand struct {
-	at      model.Time
-	version id.Version
-}
-
-func (m *salvaged) Apply(commands [][]byte) {
-	for _, data := range commands {
-		if m.err != nil {
-			return
-		}
-		var command *apply.Command
-		command, m.err = apply.Decode(data)
-		if m.err == nil {
-			result := m.state.Apply(command)
-			m.applied = append(m.applied, appliedCommand{m.state.Clock().Reached, m.state.Ledger().Version()})
-			m.history.Add(m.state.Ledger().Version(), result.Records)
-		}
-	}
-}
-
-func (m *salvaged) Snapshot() func(io.Writer) error { return m.state.Snapshot() }
-
-func (m *salvaged) Restore(r io.Reader) (err error) {
-	if m.state, err = state.Load(r); err == nil {
-		m.loaded = m.state.Ledger().Version()
-		m.history.Loaded(m.loaded)
-		if altered := m.state.CheckLoaded(); altered != nil {
-			m.doubts = append(m.doubts, altered.Error())
-		}
-	}
-	return err
+	return c.salvageOwn(w)
 }

@@ -17,7 +17,7 @@ func (c *Controller) Uncleared(ctx context.Context) (handover.Uncleared, error) 
 	if c.LogFormat != 0 {
 		return handover.Uncleared{}, nil
 	}
-	return askBridge[handover.Uncleared](ctx, nil, "uncleared", c.Path(""), c.DataDir())
+	return askBridge[handover.Uncleared](ctx, bridgeOf05, nil, "uncleared", c.Path(""), c.DataDir())
 }
 
 // AcceptUncleared lets the upgrade go on with those.

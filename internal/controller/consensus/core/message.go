@@ -79,12 +79,6 @@ type record struct {
 	Check    Check    `cbor:"3,keyasint,omitzero"`
 }
 
-// Commands returns the commands in a log entry.
-func Commands(e *pb.Entry) ([][]byte, error) {
-	r, _, err := decodeEntry(e)
-	return r.Commands, err
-}
-
 func decodeEntry(e *pb.Entry) (r record, members *Membership, err error) {
 	switch {
 	case e.GetType() == pb.EntryConfChange:

@@ -20,28 +20,29 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
 )
 
-// Releases are those whose data must reach this one.
+// Releases are those whose data reaches this one through the first bridge and the importer.
 var Releases = []string{"0.2.3", "0.3.0", "0.3.1", "0.4.0", "0.5.0"}
 
 // ClosedAt is the time, in Unix milliseconds, at which HandOver closes each log. The recorded logs begin a day before it.
 const ClosedAt = 1_700_086_400_000
 
-// Program builds the bridge, has this process and its children use it, and returns its path.
+// Program builds both bridges, has this process and its children use them, and returns the path of the first.
 func Program(t testing.TB) string {
 	t.Helper()
-	path := build(t, "palisade-bridge", `bridge/go.sh build -o "$0" ./cmd/palisade-bridge`)
+	build(t, "palisade-bridge-0.6", `bridge/go.sh 0.6 build -o "$0" ./cmd/palisade-handover`)
+	path := build(t, "palisade-bridge", `bridge/go.sh 0.5 build -o "$0" ./cmd/palisade-bridge`)
 	check(t, os.Setenv(handover.BridgeVariable, path)) //nolint:usetesting // It is the same for all tests, which may run in parallel.
 	return path
 }
 
-// Release050 builds that release's own program, and returns its path.
-func Release050(t testing.TB) string {
+// Release builds the own program of 0.5.0 or 0.6.0, and returns its path.
+func Release(t testing.TB, release string) string {
 	t.Helper()
-	return build(t, "palisade-0.5.0", `src=$(mktemp -d); trap 'rm -rf "$src"' EXIT; git archive `+commit050+` | tar -xC "$src"
+	return build(t, "palisade-"+release, `src=$(mktemp -d); trap 'rm -rf "$src"' EXIT; git archive `+commits[release]+` | tar -xC "$src"
 		go build -C "$src" -trimpath -buildvcs=false -o "$0" ./cmd/palisade`)
 }
 
-const commit050 = "c38107fe"
+var commits = map[string]string{"0.5.0": "c38107fe", "0.6.0": "9538fb6a"}
 
 var (
 	building sync.Mutex
@@ -57,11 +58,13 @@ func build(t testing.TB, name, script string) string {
 		return built[name]
 	}
 	dir := root(t)
-	if exec.Command("git", "-C", dir, "cat-file", "-e", commit050).Run() != nil {
+	if exec.Command("git", "-C", dir, "cat-file", "-e", commits["0.5.0"]).Run() != nil {
 		t.Skip("it needs the repository's history")
 	}
 	// Go caches a test's result until a file changes that the test itself has looked at.
-	check(t, filepath.WalkDir(filepath.Join(dir, "bridge"), func(path string, _ fs.DirEntry, _ error) error { _, err := os.Stat(path); return err }))
+	for _, source := range []string{"bridge", "cmd/palisade-handover", "internal/controller/closing"} {
+		check(t, filepath.WalkDir(filepath.Join(dir, source), func(path string, _ fs.DirEntry, _ error) error { _, err := os.Stat(path); return err }))
+	}
 	path := filepath.Join(dir, "bin", "test", name)
 	check(t, os.MkdirAll(filepath.Dir(path), 0o750))
 	cmd := exec.Command("flock", path+".lock", "bash", "-euo", "pipefail", "-c", script, path)

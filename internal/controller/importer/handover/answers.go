@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// BridgeVariable is the environment variable that names the bridge's program, if that is not beside palisade.
+// BridgeVariable is the environment variable that names the first bridge's program, if that is not beside palisade. The second is beside the first.
 const BridgeVariable = "PALISADE_BRIDGE"
 
 // These pass in CBOR between the bridge and the program that runs it.

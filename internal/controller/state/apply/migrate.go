@@ -1,8 +1,10 @@
 package apply
 
 import (
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // An earlier release's records are converted here if that needs the time, randomness or the live rules.
@@ -35,6 +37,22 @@ func (w *write) raiseTo060() {
 // raiseTo070 has the steps for a state of 0.6 or earlier.
 func (w *write) raiseTo070() {
 	w.markShutOut()
+	w.refuseSourcelessDisks()
+}
+
+// refuseSourcelessDisks is for the unmade disks that a reset together with a move has tied to a deleted snapshot. They hold nothing.
+func (w *write) refuseSourcelessDisks() {
+	for _, d := range w.AllDisks() {
+		if from := w.FindSnapshot(d.Snapshot); !d.InUse() || !d.ReadsSnapshot() || from != nil && from.State == model.SnapshotReady {
+			continue
+		}
+		refused := *d
+		refused.State, refused.Snapshot = vm.DiskNew, 0
+		refused.Refusal = "the snapshot that its disk was to be made of is deleted; reset the disk again, or restore another snapshot, or import a disk"
+		w.putDisk(&refused)
+		w.reviewLater(d.VM)
+		w.touch(d.Tenant)
+	}
 }
 
 // upgrade is raise for a cluster that is running, whose trail then shows the step.

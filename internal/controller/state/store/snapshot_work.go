@@ -103,8 +103,11 @@ func (s *View) SnapshotsUnderWay() (creating []*model.DiskSnapshot) {
 
 // countReaders follows StoreDisk.
 func (s *Txn) countReaders(diff model.Diff[model.Disk]) {
-	if by := model.CountTrue(diff.After.ReadsSnapshot()) - model.CountTrue(diff.Before.ReadsSnapshot()); by != 0 {
-		cow.Count(&s.snapshotReaders, s.gen, diff.Either().Snapshot, by)
+	if diff.Before.ReadsSnapshot() {
+		cow.Count(&s.snapshotReaders, s.gen, diff.Before.Snapshot, -1)
+	}
+	if diff.After.ReadsSnapshot() {
+		cow.Count(&s.snapshotReaders, s.gen, diff.After.Snapshot, +1)
 	}
 }
 

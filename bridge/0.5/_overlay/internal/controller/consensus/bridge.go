@@ -7,8 +7,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
-// firstImportingProtocol is that of release 0.6. The bridge's own is below every release's, so it shares a log with none.
-const firstImportingProtocol = 5
+// firstImportingProtocol is that of release 0.7. The bridge's own is below every release's, so it shares a log with none.
+// A controller of 0.6 does not count: its log has yet to be handed over, and would be taken for outdated beside one that had imported this.
+const firstImportingProtocol = 6
 
 // noteSuccessor reports a replica of this cluster that has a log of a later release. Only an import, or a leader that
 // follows one, gives it that. So every voter has handed over.
