@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/change/ranges.go
     old: |
-      if d.replaces {
+      return model.CountTrue(b.Kind == policy.DeleteVM) - model.CountTrue(a.Kind == policy.DeleteVM)
     new: |
-      if false {
+      return 0

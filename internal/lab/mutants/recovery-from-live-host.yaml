@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/change/recover_vm.go
     old: |
-      case v.Disk == 0 || !ed.base.IsDead(v.Host):
+      case !ed.base.IsDead(v.Host):
     new: |
-      case v.Disk == 0:
+      case false:

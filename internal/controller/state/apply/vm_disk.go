@@ -35,7 +35,6 @@ func (w *write) followDisk(d *change.Draft, was, now *model.VM) {
 	if !cmp.Or(now, was).HasDisk() {
 		return
 	}
-	origin := w.originFor(was, now)
 	since := w.version
 	if was != nil && now != nil && was.Disk != now.Disk {
 		old := w.Disk(was.Disk)
@@ -46,7 +45,7 @@ func (w *write) followDisk(d *change.Draft, was, now *model.VM) {
 		w.releaseDisks(was, cmp.Or(now, &store.NoVM))
 	}
 	if now != nil {
-		w.provideDisks(d, cmp.Or(was, &store.NoVM), now, origin, since, random)
+		w.provideDisks(d, cmp.Or(was, &store.NoVM), now, since, random)
 	}
 }
 
@@ -74,7 +73,7 @@ func (w *write) releaseDisks(was, now *model.VM) {
 }
 
 // provideDisks makes the records that a VM has come to need, and brings that of its disk up to date. Every switch of disks ends here, and has the version since.
-func (w *write) provideDisks(d *change.Draft, was, now *model.VM, origin id.Snapshot, since id.Version, random uint64) {
+func (w *write) provideDisks(d *change.Draft, was, now *model.VM, since id.Version, random uint64) {
 	draw := func() id.Disk {
 		for {
 			random = model.Mix(random ^ now.Serial ^ uint64(now.ID))
@@ -94,7 +93,7 @@ func (w *write) provideDisks(d *change.Draft, was, now *model.VM, origin id.Snap
 		now.Disk = draw()
 		base := w.OriginOf(now).BaseFile()
 		blank := &model.Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: base.SizeMiB, Shared: base.Image}
-		blank.Snapshot = origin
+		blank.Snapshot = d.BlankOrigin(now)
 		if from := w.FindSnapshot(now.Recovering); from != nil {
 			blank.RecoveredTo = from.Created
 			w.toTell = append(w.toTell, tiding{now.Tenant, now.ID, fmt.Sprintf("recover VM %s to %s, from %s", now.Name, w.Calendar().Date(from.Created), from)})

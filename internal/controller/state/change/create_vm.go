@@ -97,6 +97,7 @@ func (c *CreateVM) apply(ed *Editor) *model.Error {
 			return err
 		}
 		ed.Ask(&v)
+		ed.makeBlankOf(&v, v.Snapshot)
 		ed.VMs.add(v.ID, model.Diff[model.VM]{After: &v})
 		ed.Made.VMs = append(ed.Made.VMs, v.ID)
 	}

@@ -27,8 +27,7 @@ type Draft struct {
 	RangesOf   id.Tenant
 	ranges     model.Ranges
 	LastRanged policy.Addr
-	// replaces says that a new VM has the address of one that the draft deletes.
-	replaces bool
+	origins    map[id.VM]id.Snapshot // see BlankOrigin
 	// Claimed counts the addresses that new VMs have been given, and those of machines that were passed over, which go to the back.
 	Claimed int
 	Passed  []policy.Addr
@@ -125,10 +124,13 @@ func (d *Draft) Move(v *model.VM, to id.Host, pinned bool) {
 	v = d.VMs.Edit(v.ID, v)
 	v.Host, v.Pinned, v.Placed, v.Held = to, pinned, d.version, model.Size{}
 	v.Second, v.Rescue = model.SecondHost{}, nil
+	if unmade := d.base.Disk(v.Disk); unmade.ReadsSnapshot() && v.Snapshot != 0 { // It is made on the next host instead.
+		d.makeBlankOf(v, unmade.Snapshot)
+	}
 	v.BlankDisk()
 	was := *v
 	v.Restart()
-	if v.Image == "" { // It has no disk, and so no transfer.
+	if !v.HasDisk() { // It has no transfer either.
 		d.base.KeepCrash(&was, v)
 	}
 }
@@ -212,6 +214,6 @@ func sameVM(a, b *model.VM) bool {
 
 // SameSpec reports whether the VM's host has nothing new to learn of how to run it.
 func SameSpec(a, b *model.VM) bool {
-	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped &&
+	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Force == b.Force && a.Stopped == b.Stopped &&
 		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB && a.Rescue.Equal(b.Rescue) && a.Limits == b.Limits
 }

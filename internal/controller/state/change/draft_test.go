@@ -15,7 +15,7 @@ func TestADraftNoticesEachFieldThatAnEditMaySet(t *testing.T) {
 	// These never change, are set by other commands than changes, or change only together with a field that is noticed.
 	follow := strings.Fields(`
 		ID Tenant Created Version Addr Ranged Image SSHKeys UserData Snapshot
-		Force Resumes MakesDisk LastOff Held Placed Pinned
+		Resumes MakesDisk LastOff Held Placed Pinned
 		HasRun Reported Reason Signs DiskLost HasUnlistedDisk Serial Restored Console Heard
 	`)
 	for f := range reflect.TypeFor[model.VM]().Fields() {

@@ -59,9 +59,11 @@ func (e *ImportDisk) apply(ed *Editor) *model.Error {
 		return nil
 	case v.NextDisk != 0:
 		return store.InTransfer(v)
+	case ed.checkAsStored(v, "give another disk to") != nil:
+		return ed.checkAsStored(v, "give another disk to")
 	case !v.IsOff():
 		return store.NotOff(v, "replaced")
-	case v.Disk == 0 || e.Upload != 0 && e.Host != v.Host:
+	case e.Upload != 0 && e.Host != v.Host:
 		return model.Refuse(model.CodeConflict, "vm", "VM %s has been placed anew since the import began", v.Name)
 	case !h.ReachesStore():
 		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is down or lacks its store", v.Name)

@@ -35,6 +35,9 @@ func (m *MoveVM) apply(ed *Editor) *model.Error {
 		return model.Refuse(model.CodeForbidden, "", "only an operator can move a VM")
 	}
 	v, err := ed.handleVM(m.VM)
+	if err == nil && v.HasDisk() {
+		err = ed.checkAsStored(v, "move")
+	}
 	if err != nil {
 		return err
 	}

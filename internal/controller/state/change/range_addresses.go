@@ -34,7 +34,7 @@ func (ed *Editor) addressInRanges(created []*model.VM) *model.Error {
 	// What the change frees is the last resort, so that a full range can still replace its VMs.
 	for _, diff := range ed.VMs.Diffs {
 		if was := diff.Before; len(others) > 0 && was != nil && diff.After == nil && ed.ranges.Contain(was.Addr) && asked[was.Addr] == nil {
-			others[0].Addr, ed.replaces, others = was.Addr, true, others[1:]
+			others[0].Addr, others = was.Addr, others[1:]
 		}
 	}
 	if len(others) > 0 {
@@ -56,7 +56,6 @@ func (ed *Editor) claim(a policy.Addr, rival *model.VM) *model.Error {
 	}
 	if holder := ed.base.RangedID(ed.Tenant.ID, a); rival == nil && holder != 0 {
 		rival = ed.vm(holder)
-		ed.replaces = ed.replaces || rival == nil
 	}
 	if rival != nil {
 		return model.Refuse(model.CodeInUse, "address", "VM %s has the address %s already", rival.Name, a)

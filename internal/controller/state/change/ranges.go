@@ -164,11 +164,10 @@ func (d *Draft) settleRanges(e *Effect) {
 		return
 	}
 	ops := e.Of(d.RangesOf)
-	if d.replaces {
-		slices.SortStableFunc(*ops, func(a, b policy.Op) int {
-			return model.CountTrue(b.Kind == policy.DeleteVM) - model.CountTrue(a.Kind == policy.DeleteVM)
-		})
-	}
+	// Deletions come first, since they go by the address, which a new VM may have taken from a range or from a pool that it lay over.
+	slices.SortStableFunc(*ops, func(a, b policy.Op) int {
+		return model.CountTrue(b.Kind == policy.DeleteVM) - model.CountTrue(a.Kind == policy.DeleteVM)
+	})
 	if was := d.base.TenantOrNone(d.RangesOf).Ranges; !slices.Equal(was, d.ranges) {
 		e.Ranges = &model.RangeChange{Before: was, After: d.ranges}
 	}

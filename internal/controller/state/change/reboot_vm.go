@@ -27,6 +27,6 @@ func (ref *rebootVMEdit) apply(ed *Editor) *model.Error {
 		return err
 	}
 	v.Restart()
-	v.Stopped, v.Force = false, ed.force
+	v.Stopped, v.Suspended, v.Force = false, false, ed.force
 	return nil
 }

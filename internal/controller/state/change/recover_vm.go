@@ -24,7 +24,9 @@ func (e *recoverVMEdit) apply(ed *Editor) *model.Error {
 		return v.CheckHasData()
 	case v.Recovering != 0 && (v.Disk == 0 || !ed.base.IsDead(v.Host)):
 		return nil
-	case v.Disk == 0 || !ed.base.IsDead(v.Host):
+	case ed.checkAsStored(v, "recover") != nil:
+		return ed.checkAsStored(v, "recover")
+	case !ed.base.IsDead(v.Host):
 		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is not known to be dead, so the VM still has its disk; to go back to a snapshot all the same, stop the VM and restore that", v.Name)
 	}
 	from, obstacle := ed.base.RecoveryOf(v)

@@ -42,6 +42,8 @@ func (e *RescueVM) apply(ed *Editor) *model.Error {
 		return model.Refuse(model.CodeConflict, "vm", "VM %s has never been started on its present disk, so that holds nothing to rescue", v.Name)
 	case v.NextDisk != 0:
 		return store.InTransfer(v)
+	case ed.checkAsStored(v, "rescue") != nil:
+		return ed.checkAsStored(v, "rescue")
 	case e.Image == "":
 		return model.Refuse(model.CodeInvalid, "image", "a rescue needs the image to boot")
 	case image == nil:
@@ -58,7 +60,7 @@ func (e *RescueVM) apply(ed *Editor) *model.Error {
 	}
 	v.Rescue.TakeSizeOf(image)
 	v.RestartKeepingForce()
-	v.Stopped, v.Force = false, v.Force || ed.force
+	v.Stopped, v.Suspended, v.Force = false, false, v.Force || ed.force
 	return nil
 }
 
@@ -74,10 +76,16 @@ func (ref *unrescueVMEdit) apply(ed *Editor) *model.Error {
 	if err != nil {
 		return err
 	}
-	// A guest that has yet to shut down may be the VM's own, which then runs on. It may also be a rescue system whose end is now forced.
-	lingers := v.Reported == vm.Ignored || v.Rescue == nil && v.Reported == 0 && ed.force
-	// Or it may be one that began after a restored backup, unless this change restarts it anyway.
-	lingers = lingers || v.Restored && v.Boot == ed.Tenant.VM(v.ID).Boot
+	// A start or a stop that is under way ends any rescue system that still runs. It may be a reboot, which a new Boot that Resumes would call off.
+	if v.Rescue == nil && v.Reported == 0 && (!v.Restored || v.Boot != ed.storedVM(v).Boot) {
+		v.Force = v.Force || ed.force
+		return ed.checkRoomToAsk(v)
+	}
+	if err := ed.checkAsStored(v, "end the rescue of"); err != nil {
+		return err
+	}
+	// A guest that has ignored its button may be the VM's own, which then runs on. So may one that has run since a restored backup.
+	lingers := v.Reported == vm.Ignored || v.Restored
 	if v.Rescue != nil || lingers {
 		v.RestartKeepingForce()
 		v.Rescue, v.Force, v.Resumes = nil, v.Force || ed.force, lingers && !v.Stopped

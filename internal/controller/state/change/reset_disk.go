@@ -1,8 +1,6 @@
 package change
 
 import (
-	"cmp"
-
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 )
@@ -27,13 +25,15 @@ func (e *resetDiskEdit) apply(ed *Editor) *model.Error {
 		return store.InTransfer(v)
 	case v.Rescue != nil:
 		return inRescue(v.Name)
-	case v.Disk == 0 && v.Recovering == 0: // this change has given it a blank one already
-		v.DiskLost = false
-		return nil
+	case v.Disk == 0 && v.Recovering == 0: // This change has created it, reset it or discarded its disk, so no guest can be using one.
+	case ed.checkAsStored(v, "reset the disk of") != nil:
+		return ed.checkAsStored(v, "reset the disk of")
 	case !v.IsOff(): // a guest that is to be off may have ignored its button
 		return store.NotOff(v, "reset")
 	case !ed.base.HostEntry(v.Host).ReachesStore(): // the disk may seem to be missing only for that reason
 		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is away or lacks its store, so the disk cannot be reset now", v.Name)
+	case ed.base.CheckNotCapturing(v) != nil:
+		return ed.base.CheckNotCapturing(v)
 	}
 	if v.Recovering = 0; !ed.base.HasOrigin(v) {
 		return model.Refuse(model.CodeConflict, "vm", "the disk of VM %s cannot be reset: %s", v.Name, OriginGone)
@@ -41,8 +41,11 @@ func (e *resetDiskEdit) apply(ed *Editor) *model.Error {
 	if err := ed.checkOriginInScope(v); err != nil {
 		return err
 	}
-	v.BlankDisk()
+	if v.Disk != 0 {
+		v.BlankDisk()
+		v.Restart()
+	}
 	v.DiskLost = false
-	v.Restart()
-	return cmp.Or(ed.base.CheckNotCapturing(v), ed.sizeDisk(v, 0))
+	ed.makeBlankOf(v, v.Snapshot)
+	return ed.sizeDisk(v, 0)
 }

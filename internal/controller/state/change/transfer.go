@@ -1,21 +1,18 @@
 package change
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// stageTransfer replaces any transfer that the draft's copy of a VM has.
+// stageTransfer replaces any transfer that the draft's copy of a VM has. A draft stages one disk for a VM at most: see checkAsStored.
 func (d *Draft) stageTransfer(v *model.VM, t model.Transfer, on id.Host, sizeMiB int, base model.BaseFile, from vm.Source) {
 	if d.base.HoldsStartBack(v) {
 		t.Step, t.Started, v.Transfer.Started = max(t.Step, model.TransferStopping), true, false
 	}
 	d.base.EndTransfer(v)
-	d.Staged = slices.DeleteFunc(d.Staged, func(earlier *model.Disk) bool { return earlier.VM == v.ID })
 	d.stageDisk(v, on, sizeMiB, base, from)
 	v.Transfer = t
 	if v.Halted() {

@@ -136,18 +136,16 @@ func (s *View) isBehindStuckMoves(v *model.VM) bool {
 
 // KeepCrash follows a step of a move, which would otherwise outdate the report of a crash.
 func (s *View) KeepCrash(was, now *model.VM) {
-	if s.OffByCrash(was) && was.Stopped && (was.Transfer.To != 0 || was.Image == "") {
+	if s.OffByCrash(was) && was.Stopped && (was.Transfer.To != 0 || !was.HasDisk()) {
 		now.Reported, now.Reason, now.Signs = was.Reported, was.Reason, was.Signs
 	}
 }
 
 // countTransfer reserves a moving VM's CPUs and memory on its target.
 func (s *Txn) countTransfer(was, now *model.VM) {
-	if was.Transfer.To == now.Transfer.To {
-		return
-	}
 	count := func(v *model.VM, by int) {
-		if h := s.EditHost(v.Transfer.To); h != nil {
+		if to := v.Transfer.To; to != 0 {
+			h := s.EditHost(to)
 			s.UpdateHost(h, func() { h.Used = h.Used.Plus(v.Size.WithOverhead().Times(by)) })
 		}
 	}
