@@ -314,6 +314,9 @@ func (m machine) Release(at uint64) { m.replica.Release(id.Version(at), m.tell) 
 // tell passes on results that count.
 func (m machine) tell(results []replica.Applied) {
 	for i := range results {
+		if results[i].Panic != "" {
+			m.api.NotePanic(&results[i].Result)
+		}
 		if results[i].Upgraded {
 			m.snapshotWanted.Store(true) // so that no later start repeats the upgrade's work
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 )
 
 // Networks is a set of prefixes, packed as the log, the state and the link all carry it. Nothing writes to one once it is made.
@@ -100,14 +101,13 @@ func (n Networks) Outermost() Networks {
 
 // Holding returns the narrowest prefix that holds the address.
 func (n Networks) Holding(a Addr) (holder Prefix, held bool) {
-	for p := range n.All {
-		if p.Addr > a {
-			break
-		} else if p.Contains(a) {
-			holder, held = p, true
+	for bits := 32; bits >= 0; bits-- {
+		p := a.Network(uint8(bits))
+		if _, held = sort.Find(n.Len(), func(i int) int { return cmp.Compare(p.key(), n.At(i).key()) }); held {
+			return p, true
 		}
 	}
-	return holder, held
+	return Prefix{}, false
 }
 
 // Within reports whether each prefix lies within one of another set's.

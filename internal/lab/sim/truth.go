@@ -90,6 +90,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		w.checkLosses(c.Rollout.Losses)
 	}
 	result := t.Apply(c)
+	if result.Panic != "" {
+		panic(result.Panic)
+	}
 	t.results = append(t.results, t.Results())
 	t.recordDirectory()
 	if t.passed == nil {

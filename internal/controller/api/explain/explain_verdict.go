@@ -76,7 +76,8 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 
 // matchRules names the rules of a VM's groups that allow its side of the flow, or else those that nearly do.
 func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer end) {
-	var names, reasons, nearMisses []string
+	var names, nearMisses []string
+	var reason string
 	peerGroups := q.groupsOf(peer)
 	for _, member := range self.vm.Groups {
 		g := q.st.Group(q.tenant, model.GroupRef{ID: member})
@@ -86,11 +87,13 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 			case q.covers(&r, d, peer, peerGroups):
 				rule := view.Rule(q.st, g, r)
 				out.Matches = append(out.Matches, client.Match{Group: client.GroupID(g.ID.String()), GroupName: g.Name, Rule: rule})
-				reason := fmt.Sprintf("%s is in %s, which allows %s", self, g.Name, ruletext.Format(rule))
+				if reason != "" {
+					continue
+				}
+				reason = fmt.Sprintf("%s is in %s, which allows %s", self, g.Name, ruletext.Format(rule))
 				if r.Peer != 0 && rule.PeerDNS == "" && rule.PeerService == "" {
 					reason += ", and " + q.membership(peer, r.Peer)
 				}
-				reasons = append(reasons, reason)
 			case q.toService():
 			case peer.name != "" && q.st.FindDomain(r.Peer) == nil: // Its addresses are not known.
 			case r.Matches(d, q.proto, q.port, r.CIDR.Addr, []id.Group{r.Peer}) && len(nearMisses) < view.NamedInProblem:
@@ -106,8 +109,8 @@ func (q *question) matchRules(out *client.Side, d policy.Direction, self, peer e
 		wanted = fmt.Sprintf("egress %s to %s", q.traffic, domain.API)
 	}
 	switch {
-	case len(reasons) > 0:
-		out.Allowed, out.Reason = true, reasons[0]
+	case reason != "":
+		out.Allowed, out.Reason = true, reason
 	case len(names) == 0:
 		out.Reason = fmt.Sprintf("%s is in no group, so nothing allows %s", self, wanted)
 	default:

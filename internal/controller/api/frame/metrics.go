@@ -18,6 +18,7 @@ type metrics struct {
 	refusals            *prometheus.CounterVec
 	joins, fences, lost prometheus.Counter
 	streamsCut          prometheus.Counter
+	panics              planningPanics
 	Recent              series
 	// Fleet has what concerns tenants, VMs and hosts. withheld stands in for it where the caller's token cannot be checked.
 	Fleet, Withheld *prometheus.Registry
@@ -48,7 +49,7 @@ func newMetrics(s *Server) *metrics {
 	for code := range statuses {
 		m.refusals.WithLabelValues(string(code)) // so that the first one shows as an increase
 	}
-	s.Opts.Registry.MustRegister(m.toEnforced, &m.stages, m.refusals, s.Writes,
+	s.Opts.Registry.MustRegister(m.toEnforced, &m.stages, m.refusals, m.panics.metric(), s.Writes,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.Fleet.MustRegister(m.joins, m.fences, m.lost)
 	return m

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/meter"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -71,7 +72,10 @@ func (s *Server) awaitTurn(ctx context.Context, cmd *apply.Command) (*scheduler.
 	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
 		r.Bytes = len(cmd.Encode())
 	}
-	s.Backend.Peek(func(st *store.View) { r.Impact = cmd.Impact(st) })
+	var err error
+	if r.Impact, err = c.weigh(cmd); err != nil {
+		return nil, err
+	}
 	r.Class = scheduler.ClassOf(r.Impact)
 	c.intake.rank(r.Class != scheduler.Ordinary)
 	if !c.paid && r.Class != scheduler.Ordinary {
@@ -87,6 +91,29 @@ func (s *Server) awaitTurn(ctx context.Context, cmd *apply.Command) (*scheduler.
 		return nil, c.gotNoTurn(err)
 	}
 	return ticket, nil
+}
+
+// weigh finds a command's impact. That reads the objects which its edits name, so for a change of several it is charged for, and is not done for a payer who is over budget.
+func (c *Caller) weigh(cmd *apply.Command) (impact change.Impact, err error) {
+	work := func() error {
+		c.Server.Backend.Peek(func(st *store.View) { impact = cmd.Impact(st) })
+		return nil
+	}
+	if cmd.Change == nil || len(cmd.Change.Edits) < 2 {
+		err = work()
+		return impact, err
+	}
+	if !c.paid {
+		defer func(kind meter.Kind) { c.kind = kind }(c.kind)
+		if cmd.Change.Outline().Revokes {
+			c.kind = meter.Revocation
+		}
+		if err := c.heed(c.Server.meter.Screen(time.Now(), c.payer(), c.Unread)); err != nil {
+			return impact, err
+		}
+	}
+	err = c.measure(work)
+	return impact, err
 }
 
 // gotNoTurn words one of package admission's errors.

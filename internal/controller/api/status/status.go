@@ -141,7 +141,7 @@ func (s routes) describeCluster(quorum, commits bool, rollCall []consensus.Peer)
 		if quorum {
 			unreviewed := st.Unreviewed()
 			out.OldTokens, out.Zones = unreviewed.OldTokens, fleet.DescribeZones(st, overview, out.Controllers)
-			out.Warnings = vms.ScheduleWarnings(st, s.Now())
+			out.Warnings = append(s.PanicWarnings(), vms.ScheduleWarnings(st, s.Now())...)
 			out.Problems = slices.Concat(out.Problems, fleet.ClockProblems(st), tenants.ReviewProblems(unreviewed), certificateProblems(st, overview, s.Date()), fleet.APICertificateProblems(st, s.Date()),
 				hostProblems(st, overview), slowHostProblems(st), vms.StoreProblems(st, overview), downVMProblems(st, overview), rolloutProblems(&out),
 				renewalProblems(st, overview), vms.SnapshotProblems(st, overview), vms.ScheduleProblems(st, s.Now()), fleet.ZoneProblems(out.Zones))

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"slices"
+	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -19,13 +20,17 @@ type Applier struct {
 }
 
 // NewApplier returns the only writer of a state.
-func NewApplier(txn *store.Txn) *Applier { return &Applier{txn: txn} }
+// In a test's program it lets planning panic, so that no test takes a bug for a refusal.
+func NewApplier(txn *store.Txn) *Applier {
+	return &Applier{txn: txn, planner: change.Planner{Guarded: !testing.Testing()}}
+}
 
 // Apply runs the next command of the log. A refused command uses up its version,
 // its request id and its idempotency key, and its stamp moves the clock. It changes nothing else.
 func (a *Applier) Apply(c *Command) model.Result {
 	s := a.txn
 	s.Begin()
+	a.planner.Panic = ""
 	w := &a.writing
 	*w = write{Txn: s, planner: &a.planner, nonce: c.Request.Nonce, version: s.Ledger().Next()}
 	w.result.Version = w.version
@@ -36,7 +41,7 @@ func (a *Applier) Apply(c *Command) model.Result {
 	}
 	if err := w.run(c); err != nil {
 		w.hashRefusal(err)
-		return model.Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
+		return model.Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed, Panic: a.planner.Panic}
 	}
 	for len(w.toAdvance)+len(w.toWake)+len(w.toNote) > 0 { // A transfer ends in a note, and a census may end a transfer.
 		w.advanceNotes()

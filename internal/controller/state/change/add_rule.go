@@ -25,7 +25,7 @@ func (a *AddRule) weigh(s *scale) {
 	s.opensGroup(a.Group, false)
 	s.Asks = true
 	if s.state == nil {
-		s.Grants = true
+		s.Revokes, s.Grants = s.Revokes || a.Rule.Term != (model.Term{}), true
 		return
 	}
 	r, ok := s.state.ResolveRule(s.change.Tenant, a.Rule)

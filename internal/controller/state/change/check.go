@@ -35,7 +35,12 @@ func (ed *Editor) checkDeletedGroups() *model.Error {
 			referrers[r.Peer] = append(referrers[r.Peer], diff.After.Name)
 		}
 	}
+	judged := map[id.Group]bool{}
 	for _, g := range ed.deleted {
+		if judged[g.id] || g.isList && ed.hasList(g.name, g.id) { // A list keeps its id when it is put again, and may be deleted many times.
+			continue
+		}
+		judged[g.id] = true
 		names := referrers[g.id]
 		for from := range ed.Tenant.Referrers(g.id) {
 			if _, touched := ed.Groups.find(from); !touched {
@@ -49,7 +54,7 @@ func (ed *Editor) checkDeletedGroups() *model.Error {
 		if members := ed.Tenant.MemberCount(g.id) + gained[g.id]; members > 0 {
 			uses = append(uses, "has the members "+model.ListNames(ed.someMembers(g.id), members))
 		}
-		if len(uses) > 0 && g.isList && ed.draftedList(g.id) == nil {
+		if len(uses) > 0 && g.isList {
 			return model.Refuse(model.CodeInUse, "name", "address list %s %s; remove those first, or in the same change", g.name, uses[0])
 		}
 		if len(uses) > 0 && !g.isList {
@@ -57,6 +62,11 @@ func (ed *Editor) checkDeletedGroups() *model.Error {
 		}
 	}
 	return nil
+}
+
+func (ed *Editor) hasList(name string, key id.Group) bool {
+	l := ed.list(name)
+	return l != nil && l.ID == key
 }
 
 // memberChanges returns how many members each group gains.

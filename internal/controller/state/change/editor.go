@@ -23,6 +23,7 @@ type Editor struct {
 	groupNames         map[string]id.Group
 	vmNames            map[string]id.VM
 	deleted            []deletedPeer
+	steps              int // see checkSteps
 	rulesRead          int
 	rulesMerged        int             // see editSets
 	whole              bool            // see Change.WholePolicy

@@ -55,7 +55,7 @@ func (c *Change) Impact(s *store.View) Impact {
 	return sc.Impact
 }
 
-// Outline returns the parts of an Impact that take no state to work out: asks and Edits.
+// Outline returns the parts of an Impact that take no state to work out: Asks, Edits, and whether it may revoke.
 func (c *Change) Outline() Impact {
 	sc := scale{change: c}
 	sc.weigh()
@@ -80,7 +80,9 @@ type scale struct {
 	// opened has the groups whose bulk is counted, and blocksRead counts the stored blocks of the sets that are replaced.
 	opened     map[id.Group]bool
 	blocksRead int
-	carried    map[id.Group]int // see carriedBy
+	carried    map[id.Group]int           // see carriedBy
+	swapped    map[string]policy.Networks // by list, as the last edit of each leaves it
+	replaced   map[replacedSet]bool       // see isFirstList
 	// withholds says that taking all rules from hosts, or giving them back, is counted. That happens once for a change.
 	withholds bool
 }
@@ -98,6 +100,7 @@ func (s *scale) weigh() {
 			s.Hosts = s.Reach
 		}
 	}
+	s.weighSwaps()
 	s.Edits += len(edits)
 	s.Work = s.Edits + min(s.unnamedWork, s.Rules)
 	s.Ops = max(len(edits)+s.named+min(s.unnamed, s.Rules), s.NewVMs)

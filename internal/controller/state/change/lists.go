@@ -99,14 +99,35 @@ func noList(field, name string) *model.Error {
 	return model.Refuse(model.CodeNotFound, field, "there is no address list called %q", model.Shown(name))
 }
 
-// swapsList weighs the entries that take the place of a list's. What it keeps is no grant, and costs hosts nothing.
+// swapsList weighs the entries that an edit gives a list. Only the last such edit is held against the stored list, by weighSwaps.
 func (s *scale) swapsList(name string, entries policy.Networks) {
 	s.list(entries.Len() / entriesPerEdit)
 	if s.state == nil {
 		s.Revokes, s.Grants = true, s.Grants || len(entries) > 0
 		return
 	}
-	lists, had := s.state.Lists(s.change.Tenant), s.state.List(s.change.Tenant, name)
+	if s.swapped == nil {
+		s.swapped = map[string]policy.Networks{}
+	}
+	s.swapped[fold.Text(name)], s.scoped = entries, true
+}
+
+// weighSwaps follows the last edit.
+func (s *scale) weighSwaps() {
+	adds := false
+	for name, entries := range s.swapped {
+		adds = s.weighSwap(s.state.List(s.change.Tenant, name), entries) || adds
+	}
+	if !adds {
+		return
+	}
+	if lists := s.state.Lists(s.change.Tenant); len(lists)+len(s.swapped) > policy.MostLists { // see checkOverlaps
+		s.list(model.CountEntries(lists) / entriesPerEdit)
+	}
+}
+
+// weighSwap reports whether the list gains an entry. What it keeps is no grant, and costs hosts nothing.
+func (s *scale) weighSwap(had *model.AddressList, entries policy.Networks) (adds bool) {
 	was := had.EntriesOrNone()
 	s.list(was.Len() / entriesPerEdit)
 	for _, op := range policy.ListOps(0, was, entries) {
@@ -116,12 +137,10 @@ func (s *scale) swapsList(name string, entries policy.Networks) {
 			continue
 		}
 		s.add(op.Entries.Within(was))
-		if len(lists) >= policy.MostLists { // see checkOverlaps
-			s.list(model.CountEntries(lists) / entriesPerEdit)
-		}
+		adds = true
 	}
-	s.scoped = true
 	if had != nil {
 		s.concernsReferrers(had.ID)
 	}
+	return adds
 }

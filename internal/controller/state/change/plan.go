@@ -9,6 +9,10 @@ import (
 
 // Planner works a change out in its own memory, since new memory is never in the cache. What it returns lasts until its next Plan.
 type Planner struct {
+	// Guarded turns a panic into a refusal, and leaves its trace in Panic.
+	Guarded bool
+	Panic   string
+
 	editor Editor
 	draft  Draft
 	room   room
@@ -23,7 +27,10 @@ type room struct {
 }
 
 // Plan makes every check of a change that does not depend on the hosts' progress, and stores nothing.
-func (p *Planner) Plan(s *store.View, c *Change, actor *model.Token, version id.Version, at model.Time) (*Editor, *Effect, *model.Error) {
+func (p *Planner) Plan(s *store.View, c *Change, actor *model.Token, version id.Version, at model.Time) (_ *Editor, _ *Effect, refusal *model.Error) {
+	if p.Guarded {
+		defer p.refusePanic(&refusal)
+	}
 	t := s.TenantEntry(c.Tenant)
 	switch {
 	case t == nil || !actor.Reaches(c.Tenant):
@@ -40,7 +47,11 @@ func (p *Planner) Plan(s *store.View, c *Change, actor *model.Token, version id.
 	p.draft.Groups.Diffs, p.draft.VMs.Diffs, p.draft.outcome.Ops = p.room.groups[:0], p.room.vms[:0], p.room.tenants[:]
 	*ed = Editor{Draft: &p.draft, Tenant: t, Operator: actor.Role == model.RoleOperator, scope: actor.Scope, Quarantines: t.Quarantines, whole: c.WholePolicy}
 	for i := range c.Edits {
-		if err := ed.apply(&c.Edits[i]); err != nil {
+		err := ed.checkSteps()
+		if err == nil {
+			err = ed.apply(&c.Edits[i])
+		}
+		if err != nil {
 			err.Edit = i + 1
 			return nil, nil, err
 		}

@@ -51,6 +51,8 @@ func (rm *RemoveRule) apply(ed *Editor) *model.Error {
 		}
 	} else if i = slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return model.RuleID(g.ID, r) == rm.ID }); i < 0 {
 		return model.Refuse(model.CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
+	} else {
+		ed.steps += i
 	}
 	ed.removedDescription, ed.removedExpiry = g.RuleDescription(g.Rules[i]), g.LastDeadline(g.Rules[i])
 	err = g.DescribeRule(g.Rules[i], "")

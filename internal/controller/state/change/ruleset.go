@@ -20,10 +20,14 @@ func farOverQuota(g *model.Group) *model.Error {
 // editRules is EditGroup for an edit of one rule, which may move or search all the others.
 func (ed *Editor) editRules(ref model.GroupRef) (*model.Group, *model.Error) {
 	g, err := ed.EditGroup(ref)
-	if err == nil && len(g.Rules) > model.MaxRulesInDraft {
+	if err != nil {
+		return nil, err
+	}
+	if len(g.Rules) > model.MaxRulesInDraft {
 		return nil, farOverQuota(g)
 	}
-	return g, err
+	ed.steps += len(g.Rules) / movedPerStep
+	return g, nil
 }
 
 // editSets is EditGroup for an edit of one of the group's sets.
@@ -32,7 +36,7 @@ func (ed *Editor) editSets(ref model.GroupRef) (*model.Group, *model.Error) {
 	if err != nil {
 		return nil, err
 	}
-	ed.rulesMerged += len(g.Rules)
+	ed.rulesMerged, ed.steps = ed.rulesMerged+len(g.Rules), ed.steps+len(g.Rules)
 	switch {
 	case len(g.Rules) > model.MaxRulesInDraft:
 		return nil, farOverQuota(g)

@@ -102,7 +102,7 @@ func (ed *Editor) checkMayPrune(v *model.VM, g model.Safeguards, prunesAgain boo
 	was := v.Safeguards
 	sooner := prunesAgain || g.SnapshotEvery != was.SnapshotEvery || g.Keep < was.Keep
 	err := ed.scope.CheckTask(model.TaskSnapshot)
-	if err == nil || !sooner || !slices.ContainsFunc(ed.base.SnapshotsOfVM(v.ID), func(s *model.DiskSnapshot) bool { return s.Scheduled }) {
+	if err == nil || !sooner || !slices.ContainsFunc(ed.snapshotsOf(v), func(s *model.DiskSnapshot) bool { return s.Scheduled }) {
 		return nil
 	}
 	return model.Refuse(err.Code, "", "that schedule would delete the snapshots of VM %s sooner; %s", v.Name, err.Message)
@@ -113,12 +113,18 @@ func (ed *Editor) checkSnapshotsInScope(v *model.VM) *model.Error {
 	if len(ed.scope.Groups) == 0 {
 		return nil
 	}
-	for _, s := range ed.base.SnapshotsOfVM(v.ID) {
+	for _, s := range ed.snapshotsOf(v) {
 		if _, err := ed.base.SnapshotFor(ed.scope, v.Tenant, model.SnapshotRef{ID: s.ID}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (ed *Editor) snapshotsOf(v *model.VM) []*model.DiskSnapshot {
+	all := ed.base.SnapshotsOfVM(v.ID)
+	ed.steps += stepsPerRecord * len(all)
+	return all
 }
 
 // checkMayReplaceDisk lets a protected VM be given a disk once it has no data to protect.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -28,7 +29,11 @@ func (set *SetRules) weigh(s *scale) {
 func (s *scale) replaces(group model.GroupRef, list []model.RuleSpec, only *model.RuleSetID) {
 	s.Revokes, s.Asks = true, s.Asks || len(list) > 0
 	s.list(len(list))
-	added, removed, ok := s.state.ListChanges(s.change.Tenant, group, list, only)
+	var added, removed []policy.Rule
+	ok := s.isFirstList(group, only)
+	if ok {
+		added, removed, ok = s.state.ListChanges(s.change.Tenant, group, list, only)
+	}
 	if !ok {
 		s.Grants = true
 		s.named += len(list)
@@ -47,6 +52,28 @@ func (s *scale) replaces(group model.GroupRef, list []model.RuleSpec, only *mode
 		s.editsRule(group, r)
 	}
 	s.scoped = true
+}
+
+// replacedSet is all of a group's rules if it names no set.
+type replacedSet struct {
+	group id.Group
+	set   model.RuleSetID
+}
+
+// isFirstList reports whether a list replaces stored rules. A later one replaces those of an earlier edit, so to compare it tells nothing.
+func (s *scale) isFirstList(group model.GroupRef, only *model.RuleSetID) bool {
+	if s.state == nil || len(s.change.Edits) == 1 {
+		return true
+	}
+	key := replacedSet{s.tenant.GroupID(group), *cmp.Or(only, new(model.RuleSetID))}
+	if s.replaced[key] {
+		return false
+	}
+	if s.replaced == nil {
+		s.replaced = map[replacedSet]bool{}
+	}
+	s.replaced[key] = true
+	return true
 }
 
 func (set *SetRules) apply(ed *Editor) *model.Error {

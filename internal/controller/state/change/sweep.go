@@ -9,6 +9,7 @@ import (
 
 func (ed *Editor) beginSweep() *model.Error {
 	ed.Sweep = &model.PowerSweep{Left: ed.Tenant.VMNames().IDs(), Force: ed.force, Askers: []id.Version{ed.version}}
+	ed.steps += stepsPerRecord*len(ed.Sweep.Left) + stepsPerEdited*(min(len(ed.Sweep.Left), model.SweptAtOnce)+len(ed.Made.VMs))
 	if last := ed.Tenant.PowerSweep; last != nil {
 		ed.Sweep.Force, ed.Sweep.Askers = ed.force || last.Force && ed.suspended(), slices.Concat(last.Askers, ed.Sweep.Askers)
 	}

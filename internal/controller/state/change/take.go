@@ -53,7 +53,7 @@ func (ed *Editor) drawFloating(from *policy.Prefix) (policy.Addr, *model.Error) 
 		if p := &ed.Pools[i]; p.Floating {
 			names = append(names, p.Prefix.String())
 			if from == nil || *from == p.Prefix {
-				pools = append(pools, p)
+				pools, ed.steps = append(pools, p), ed.steps+stepsPerRecord*len(p.Released)
 			}
 		}
 	}

@@ -21,8 +21,9 @@ const (
 	MaxEdits          = 5000 // in one change
 	MaxVMsPerChange   = 1000 // created by one change
 	MaxRulesPerChange = 50_000
-	MaxRulesPerGroup  = 1000 // each way
-	MaxGroupsPerVM    = 16   // the kernel filter has no room for more
+	MaxSteps          = 2_500_000 // of planning one change: its most edits can each search a full group of the default quota
+	MaxRulesPerGroup  = 1000      // each way
+	MaxGroupsPerVM    = 16        // the kernel filter has no room for more
 	MaxNameLength     = 63
 	MaxTextLength     = maximum.TextLength
 	MaxLabels         = 32

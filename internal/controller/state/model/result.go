@@ -10,10 +10,12 @@ import (
 type Result struct {
 	// Version is the command's own or, for a replay, that of the original.
 	Version id.Version
-	// Err is set if the command was refused, and then nothing below Replayed is.
+	// Err is set if the command was refused, and then nothing below Panic is.
 	Err *Error
 	// Replayed says that the idempotency key had been used for this request before.
 	Replayed bool
+	// Panic is the trace of a bug that ended the planning of a change, for which Err refuses it.
+	Panic string `fingerprint:"-"`
 	Made
 	// WaitsForVMs says that the command has left an Operation that is open, has failed or may yet fail. A replay does not say.
 	WaitsForVMs bool
