@@ -31,7 +31,10 @@ func (p *Past) Entries(ctx context.Context, t id.Tenant, list id.Group, addrs []
 	}
 	p.since(ctx, entriesOf(t, list), func(st *store.View) { present = st.FindList(list).EntriesOrNone() }, func(r *model.Record) bool {
 		for _, c := range r.Lists {
-			if c.ID == list {
+			if c.ID == list && c.Before != nil {
+				present = *c.Before
+				return false
+			} else if c.ID == list {
 				note(c.Removed, true)
 				note(c.Added, false)
 			}

@@ -65,7 +65,7 @@ func (w *write) recordChange(ed *change.Editor, e *change.Effect, quarantines []
 		return
 	}
 	r := w.record(ed.Tenant.ID, "")
-	r.Blocks, r.Lists, r.Ranges, r.Forsaken = e.Blocks, model.ChangesOfLists(e.Lists), e.Ranges, forsaken
+	r.Blocks, r.Lists, r.Ranges, r.Forsaken = e.Blocks, change.RecordLists(w.version, e.Lists), e.Ranges, forsaken
 	w.recordDiffs(r, e.Groups, e.VMs, e.Domains...)
 	for _, d := range floating {
 		if d.After != nil {

@@ -72,6 +72,23 @@ func (r recorder) rule(g *model.Group, rule policy.Rule) model.NamedRule {
 	return model.NamedRule{Rule: rule, PeerName: r.name(rule.Peer), Description: g.RuleDescription(rule)}
 }
 
+// keepsWhole draws whether a record has all the rules or entries that an object had. Undoing thus reads about four lists' worth of changes
+// before it meets a whole list, whether those came one by one or all at once. That adds a quarter to what is stored.
+func keepsWhole(version id.Version, object id.Group, had, changed int) bool {
+	return model.Mix(uint64(version)^uint64(object))%uint64(4*had+16) < uint64(max(1, changed))
+}
+
+// RecordLists returns what the command of a version has done to address lists.
+func RecordLists(version id.Version, diffs []model.Diff[model.AddressList]) []model.ListChange {
+	changes := model.ChangesOfLists(diffs)
+	for i, d := range diffs {
+		if c := &changes[i]; d.Before != nil && d.After != nil && keepsWhole(version, c.ID, d.Before.Entries.Len(), c.Added.Len()+c.Removed.Len()) {
+			c.Before = new(append(policy.Networks{}, d.Before.Entries...)) // not nil, which would be stored as absent
+		}
+	}
+	return changes
+}
+
 var noGroup model.Group
 
 func (r recorder) group(d model.Diff[model.Group]) model.GroupChange {
@@ -97,10 +114,7 @@ func (r recorder) group(d model.Diff[model.Group]) model.GroupChange {
 			}
 		}
 	}
-	// Undoing thus reads about four lists' worth of changed rules before it meets a whole list, whether those came
-	// one by one or all at once. That adds a quarter to the rules that are stored.
-	changed := max(1, len(c.Added)+len(c.Removed)+len(c.Described))
-	if d.Before != nil && d.After != nil && model.Mix(uint64(r.version)^uint64(c.ID))%uint64(4*len(was.Rules)+16) < uint64(changed) {
+	if d.Before != nil && d.After != nil && keepsWhole(r.version, c.ID, len(was.Rules), len(c.Added)+len(c.Removed)+len(c.Described)) {
 		c.Before = new(make([]model.NamedRule, len(was.Rules)))
 		for i, rule := range was.Rules {
 			(*c.Before)[i] = model.NamedRule{Rule: rule, PeerName: r.name(rule.Peer)}

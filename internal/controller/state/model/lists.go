@@ -83,6 +83,8 @@ type ListChange struct {
 	Added       policy.Networks `cbor:"6,keyasint,omitempty"`
 	Removed     policy.Networks `cbor:"7,keyasint,omitempty"`
 	Keeper      *string         `cbor:"8,keyasint,omitzero"` // if new
+	// Before, now and then, has all the entries that the list had, so that undoing need read no later change.
+	Before *policy.Networks `cbor:"1280,keyasint,omitzero"`
 }
 
 // ChangesOfLists compares the two forms of each.
@@ -106,4 +108,6 @@ func changeOfList(d Diff[AddressList]) ListChange {
 }
 
 // Len is what the change counts for among a record's details. An entry is only a word of one.
-func (c *ListChange) Len() int { return 1 + (c.Added.Len()+c.Removed.Len())/16 }
+func (c *ListChange) Len() int {
+	return 1 + (c.Added.Len()+c.Removed.Len()+cmp.Or(c.Before, new(policy.Networks)).Len()/8)/16
+}
