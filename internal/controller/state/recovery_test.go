@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
@@ -141,5 +142,94 @@ func TestADrainThatLeavesAVMAwaitsTheOthersAndNamesTheirDamage(t *testing.T) {
 	f.reportSigns(f.vm("db"), vm.Failed, vm.SnapshotDamaged)
 	if said := problem(); !strings.Contains(said, "/web (it has no sound snapshot)") || !strings.Contains(said, "VM db ") {
 		t.Errorf("the drain says %q", said)
+	}
+}
+
+func (f *fixture) nameRepositoryAgain(accept bool) {
+	f.must(apply.Command{SetRepository: &apply.SetRepository{Location: f.Repository().Location, Accept: accept}})
+}
+
+func TestNoRecoveryGivesADiskUpForOneThatCannotBoot(t *testing.T) {
+	for why, before := range map[string]func(*fixture){
+		"while most hosts are down": func(f *fixture) {
+			for _, h := range f.hostIDs[3:] {
+				f.must(apply.Command{CordonHost: &apply.CordonHost{Host: h, Cordoned: true}})
+				f.lose(h)
+			}
+		},
+		"may have lost all its snapshots": func(f *fixture) { f.nameRepositoryAgain(true) },
+	} {
+		f := autoFixture(t)
+		before(f)
+		f.lose(f.hostIDs[0])
+		equal(t, "an automatic recovery "+why, f.recoversAfter(), -1)
+		f.refused(f.edits(recoverVM("db")), model.CodeConflict, why)
+		failure := f.Operation(id.Fleet, f.must(drainFromSnapshots(f.hostIDs[0])).Version).Failure
+		equal(t, "a drain says why the VM stays", strings.Contains(failure.Why, why) && f.vm("db").Host == f.hostIDs[0], true)
+	}
+}
+
+func TestAScheduleReplacesItsLastSoundSnapshotAtOnce(t *testing.T) {
+	f := autoFixture(t)
+	f.nameRepositoryAgain(true)
+	equal(t, "its turn is near", f.schedule("db").Turn.Sub(f.now) < time.Minute && f.schedule("db").Due <= f.now, true)
+}
+
+func TestARecoveryBeginsAgainFromTheNewestSnapshotOnceTheRepositoryIsMended(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("old")
+	f.takeSnapshot("new")
+	f.lose(f.hostIDs[0])
+	f.change(recoverVM("db"))
+	for range 2 { // The first time, it has not been mended after all.
+		for range 2 {
+			f.claim("db")
+			f.reportSigns(f.vm("db"), vm.Failed, vm.SnapshotDamaged)
+		}
+		equal(t, "what it has failed on", f.madeOf("db"), "old")
+		f.nameRepositoryAgain(false)
+		equal(t, "what it is made of, and its phase", fmt.Sprint(f.madeOf("db"), f.vm("db").Reported), fmt.Sprint("new", vm.Phase(0)))
+	}
+}
+
+func TestARecoveryAvoidsTheHostOfAFormerGuest(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	f.lose(f.hostIDs[0])
+	f.change(recoverVM("db"))
+	f.claim("db")
+	f.join(f.hostIDs[0])
+	f.lose(f.hostIDs[1])
+	f.refused(f.edits(recoverVM("db")), model.CodeNoCapacity, "its former guest may still run")
+	third := f.addGuestHost(1000)
+	f.change(recoverVM("db"))
+	equal(t, "its host", f.vm("db").Host, third)
+}
+
+func TestADrainFromSnapshotsRecoversTheVMsThatFit(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	for _, name := range []string{"left", "right"} {
+		f.change(change.Edit{CreateVM: &change.CreateVM{Name: name, Image: f.vm("db").Image, Spread: model.Spread{Group: "pair"}}})
+	}
+	stays := map[bool]string{true: "left", false: "right"}[f.vm("left").Host == f.hostIDs[0]]
+	f.lose(f.hostIDs[0])
+	failure := f.Operation(id.Fleet, f.must(drainFromSnapshots(f.hostIDs[0])).Version).Failure
+	equal(t, "it is named", strings.Contains(failure.Why, "/"+stays+" (") && strings.Contains(failure.Why, "spread group pair"), true)
+	equal(t, "the other's snapshot", f.madeOf("db"), "a")
+}
+
+func TestNoDiskIsGivenUpForASnapshotThatHasBeenPrunedSinceTheBackup(t *testing.T) {
+	for age, refused := range map[time.Duration]bool{90 * time.Minute: false, 3 * time.Hour: true} {
+		f := snapshotFixture(t)
+		f.change(hourly("db", 2))
+		for range 3 {
+			f.save("db")
+		}
+		f.now = f.now.Add(age)
+		f.restoreAndSettle()
+		f.lose(f.hostIDs[0])
+		from, obstacle := f.RecoveryOf(f.vm("db"))
+		equal(t, fmt.Sprint("whether it is refused after ", age, ": ", obstacle), from == nil, refused)
 	}
 }

@@ -10,6 +10,8 @@ func hasStaleRescue(spec *vm.Spec, folder *vm.Folder) bool {
 // towardsBoot is the end of towardsStart, for a VM whose own disk is in order.
 func towardsBoot(spec *vm.Spec, folder *vm.Folder) (_ Task, obstacle string) {
 	switch {
+	case hasStaleRescue(spec, folder) && spec.Restored && spec.Rescue == nil:
+		return 0, "it was in a rescue that a restored backup lacks; `palisade vm unrescue` boots its own disk, and `palisade vm rescue` begins another"
 	case hasStaleRescue(spec, folder):
 		return DropRescue, ""
 	case spec.Rescue == nil:

@@ -29,6 +29,7 @@ func TestARescue(t *testing.T) {
 		"its disk goes before the own boots":  {[]edit{reboot, off, made(3)}, "drop rescue 7! present"},
 		"its disk goes while the VM is off":   {[]edit{stop, off, made(3)}, "drop rescue 7! stopped present"},
 		"a restore does not boot the own one": {[]edit{restored, inRescue, made(3)}, "running present"},
+		"nor does it after a power cut":       {[]edit{restored, off, made(3)}, "failed present"},
 	} {
 		s := newScene()
 		for _, edit := range test.edits {

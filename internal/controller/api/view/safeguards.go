@@ -60,7 +60,7 @@ func Unrecovered(st *store.View, h id.Host) (left []client.EditResult) {
 	for _, v := range st.VMsOn(st.HostEntry(h)) {
 		if st.TakesDiskAlong(v) {
 			_, obstacle := st.RecoveryOf(v)
-			left = append(left, client.EditResult{VM: client.VMID(v.ID.String()), Name: fullName(st, v), Problem: cmp.Or(obstacle, "it could not be recovered then")})
+			left = append(left, client.EditResult{VM: client.VMID(v.ID.String()), Name: fullName(st, v), Problem: cmp.Or(obstacle, "no other host could take it then")})
 		}
 	}
 	return left

@@ -37,12 +37,11 @@ func (w *write) drainHost(h *store.HostEntry, c *DrainHost) *model.Error {
 	if err := w.checkAllCopyable(slices.DeleteFunc(slices.Clone(toPlace), func(v *model.VM) bool { return !copied(v) }), c.Live); err != nil {
 		return err
 	}
-	for i, v := range toPlace {
-		toPlace[i] = recovered.asPlaced(v)
-	}
-	targets, err := place.ChooseAll(w.View, toPlace, h.ID)
-	if err != nil {
-		return err
+	targets := recovered.targets
+	if !c.FromSnapshots {
+		if targets, err = place.ChooseAll(w.View, toPlace, h.ID); err != nil {
+			return err
+		}
 	}
 	d, blanked := w.newDraft(), 0
 	for _, v := range vms {

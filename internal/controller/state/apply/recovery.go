@@ -15,7 +15,8 @@ import (
 
 // recoveries is what a drain makes of the VMs that have data on a dead host.
 type recoveries struct {
-	from map[id.VM]*model.DiskSnapshot
+	from    map[id.VM]*model.DiskSnapshot
+	targets map[id.VM]id.Host
 	// left is the failure that names those which stay, with their disks. They run again if the host returns.
 	left *model.Failure
 }
@@ -27,16 +28,32 @@ func (w *write) planRecoveries(h *store.HostEntry, vms []*model.VM) (r recoverie
 	}
 	r.from = map[id.VM]*model.DiskSnapshot{}
 	var stranded []string
+	strand := func(v *model.VM, why string) {
+		r.left, stranded = &model.Failure{VM: v.ID}, append(stranded, fmt.Sprintf("%s/%s (%s)", w.TenantEntry(v.Tenant).Name, v.Name, why))
+		delete(r.from, v.ID)
+	}
+	var toPlace []*model.VM
 	for _, v := range vms {
-		if !w.TakesDiskAlong(v) {
+		if w.TakesDiskAlong(v) {
+			from, obstacle := w.RecoveryOf(v)
+			if r.from[v.ID] = from; from == nil {
+				strand(v, obstacle)
+				continue
+			}
+		}
+		toPlace = append(toPlace, r.asPlaced(v))
+	}
+	targets, refusals := place.ChooseMost(w.View, toPlace, h.ID)
+	for _, v := range vms {
+		if refusal := refusals[v.ID]; refusal != nil && len(targets) == 0 {
+			return r, nil, refusal
+		} else if refusal != nil {
+			strand(v, refusal.Message)
+		} else if targets[v.ID] != 0 {
 			leaving = append(leaving, v)
-		} else if from, obstacle := w.RecoveryOf(v); from != nil {
-			leaving, r.from[v.ID] = append(leaving, v), from
-		} else {
-			r.left, stranded = &model.Failure{VM: v.ID}, append(stranded, fmt.Sprintf("%s/%s (%s)", w.TenantEntry(v.Tenant).Name, v.Name, obstacle))
 		}
 	}
-	if r.left != nil {
+	if r.targets = targets; r.left != nil {
 		r.left.Why = fmt.Sprintf("these VMs stay off, with their disks on host %s: %s", h.Name, model.ListNames(stranded, len(stranded)))
 	}
 	return r, leaving, nil
@@ -51,20 +68,31 @@ func (r recoveries) asPlaced(v *model.VM) *model.VM {
 	return v
 }
 
-// recoverFromEarlier follows a VM's failure, and goes back a snapshot if its recovery has met damage. A disk that is Unnoted has never booted.
+// awaitsRecoveredDisk reports whether a VM's recovery may still turn to another snapshot. A disk that is Unnoted has never booted.
+func (w *write) awaitsRecoveredDisk(v *model.VM) bool {
+	d := w.Disk(v.Disk)
+	return v.Recovering != 0 && v.NextDisk == 0 && d.ReadsSnapshot() && d.Unnoted
+}
+
+// recoverFromEarlier follows a VM's failure, and goes back a snapshot if its recovery has met damage.
 func (w *write) recoverFromEarlier(target id.VM) {
-	v := w.FindVM(target)
-	if d := w.Disk(v.Disk); v.Recovering == 0 || v.NextDisk != 0 || !d.ReadsSnapshot() || !d.Unnoted || !w.FindSnapshot(d.Snapshot).Signs.Has(vm.SnapshotDamaged) {
+	if v := w.FindVM(target); w.awaitsRecoveredDisk(v) && w.FindSnapshot(v.Recovering).Signs.Has(vm.SnapshotDamaged) {
+		w.recoverAgain(v, fmt.Sprintf("gives up the damaged %s", w.FindSnapshot(v.Recovering)))
+	}
+}
+
+// recoverAgain turns to the newest snapshot that may be whole, unless the disk is being made of that.
+func (w *write) recoverAgain(v *model.VM, why string) {
+	from := w.NewestUsable(v.ID)
+	if from == nil || from.ID == v.Recovering && v.Reported != vm.Failed {
 		return
 	}
-	if earlier := w.NewestUsable(v.ID); earlier != nil {
-		d := w.newDraft()
-		now := d.VMs.Edit(v.ID, v)
-		now.RecoverFrom(earlier)
-		now.Restart()
-		w.toTell = append(w.toTell, tiding{v.Tenant, v.ID, fmt.Sprintf("the recovery of %s gives up the damaged %s", v.ID, w.FindSnapshot(v.Recovering))})
-		w.commit(d)
-	}
+	d := w.newDraft()
+	now := d.VMs.Edit(v.ID, v)
+	now.RecoverFrom(from)
+	now.Restart()
+	w.toTell = append(w.toTell, tiding{v.Tenant, v.ID, fmt.Sprintf("the recovery of %s %s", v.ID, why)})
+	w.commit(d)
 }
 
 // followLoss comes before and after a change in whether a host is live.

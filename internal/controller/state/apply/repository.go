@@ -64,6 +64,7 @@ func (w *write) setRepository(c *SetRepository) *model.Error {
 	if anew {
 		w.chooseMarker(w.AnyHostForSnapshots())
 	}
+	w.forgetDamage()
 	if c.Accept {
 		w.doubtSnapshots()
 	}

@@ -149,12 +149,17 @@ func (w *write) callOffScheduled(taken *model.DiskSnapshot) {
 	w.editSchedule(taken.VM, func(s *model.Schedule) { s.Due, s.Turn = min(s.Due, w.at), min(s.Turn, w.at.Add(firstRetry)) })
 }
 
-// followSaved follows any change of a VM's snapshots.
+// followSaved follows any change of a VM's snapshots. If doubt has fallen on the last sound one, another is due.
 func (w *write) followSaved(v id.VM) {
 	w.editSchedule(v, func(s *model.Schedule) {
-		if s.Saved = 0; w.NewestSound(v) != nil {
-			s.Saved = w.NewestSound(v).Created
+		if newest := w.NewestSound(v); newest != nil {
+			s.Saved = newest.Created
+			return
 		}
+		if s.Saved != 0 && slices.ContainsFunc(w.SnapshotsOfVM(v), func(s *model.DiskSnapshot) bool { return s.State == model.SnapshotReady }) && w.Capturing(v) == nil {
+			s.Due, s.Turn = min(s.Due, w.at), min(s.Turn, w.at.Add(firstRetry))
+		}
+		s.Saved = 0
 	})
 }
 

@@ -2,8 +2,12 @@ package apply
 
 import (
 	"cmp"
+	"math"
+	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -52,6 +56,45 @@ func (w *write) failSweep(was *model.DiskSnapshot, status vm.SnapshotStatus) {
 	}
 }
 
+const maybeMended = "it was found damaged before the operator last named the repository, and only a restore can tell whether it is whole now"
+
+// forgetDamage takes the operator's naming of the repository for word that it may have been mended. A recovery that has gone back for damage begins again.
+func (w *write) forgetDamage() {
+	var vms []id.VM
+	for _, s := range w.DamagedSince(0, math.MaxInt) {
+		mended := *s
+		if mended.Signs, mended.Damaged = 0, 0; s.Signs.Has(vm.SnapshotDamaged) {
+			mended.Problem = maybeMended
+		}
+		w.putSnapshot(&mended)
+		vms = append(vms, s.VM)
+	}
+	for _, target := range model.SortedSet(vms) {
+		if v := w.FindVM(target); v != nil && w.awaitsRecoveredDisk(v) && !w.IsDown(v.Host) {
+			w.recoverAgain(v, "begins again, since the repository may have been mended")
+		}
+	}
+}
+
+const maybePruned = "the cluster has been restored from a backup so old that its schedule may have deleted it since, and only a restore can tell"
+
+// doubtPruned is for a restore. A schedule's newest snapshot lasts for as many of its slots as it keeps, and each earlier one for one fewer.
+func (w *write) doubtPruned() {
+	for _, of := range w.AllSchedules() {
+		slots := int(w.FindVM(of.VM).Safeguards.Keep)
+		for _, s := range slices.Backward(w.SnapshotsOfVM(of.VM)) {
+			if !s.Scheduled || s.State != model.SnapshotReady || s.Version < of.Began {
+				continue
+			}
+			if slots--; w.at.Sub(of.Due)/of.Every.Duration() >= time.Duration(slots) && w.at > of.Due {
+				doubted := *s
+				doubted.MaybeLost, doubted.Problem = true, cmp.Or(s.Problem, maybePruned)
+				w.putSnapshot(&doubted)
+			}
+		}
+	}
+}
+
 const MaybeLost = "the operator has since accepted a repository that may lack it, and only a restore can tell"
 
 // doubtSnapshots is for a repository that is accepted as it is. No owner may go on counting on a snapshot that is gone.
@@ -63,7 +106,7 @@ func (w *write) doubtSnapshots() {
 		}
 	}
 	for i, s := range doubted {
-		s.Suspect, s.Problem = true, cmp.Or(s.Problem, MaybeLost)
+		s.Suspect, s.MaybeLost, s.Problem = true, true, MaybeLost
 		w.putSnapshot(s)
 		if i == 0 || doubted[i-1].Tenant != s.Tenant {
 			w.record(s.Tenant, "accept a snapshot repository that may lack the tenant's snapshots")
@@ -75,7 +118,7 @@ func (w *write) doubtSnapshots() {
 func (w *write) noteSound(d *model.Disk) {
 	if s := w.FindSnapshot(d.Snapshot); s != nil && s.State == model.SnapshotReady && s.Problem != "" {
 		sound := *s
-		sound.Problem, sound.Signs, sound.Damaged = "", 0, 0
+		sound.Problem, sound.Signs, sound.Damaged, sound.MaybeLost = "", 0, 0, false
 		w.putSnapshot(&sound)
 	}
 }

@@ -103,6 +103,7 @@ type tiding struct {
 // forgetSnapshotsUnderWay is for a restore. Each may have become ready since the backup, so none may be swept as a failed one is.
 func (w *write) forgetSnapshotsUnderWay() {
 	w.callOffChores()
+	w.doubtPruned()
 	for _, s := range w.SnapshotsUnderWay() {
 		w.changeSnapshot(model.Diff[model.DiskSnapshot]{Before: s})
 		w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, fmt.Sprintf("forget %s, which was being taken then", s)})

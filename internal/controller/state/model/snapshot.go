@@ -55,12 +55,17 @@ type DiskSnapshot struct {
 	Writing bool `cbor:"19,keyasint,omitempty"`
 	// Damaged, unless zero, is the version at which a host found a part of it damaged, or could not read one.
 	Damaged id.Version `cbor:"20,keyasint,omitempty"`
+	// MaybeLost says that the repository is likely to lack it. Its Problem says why.
+	MaybeLost bool `cbor:"1341,keyasint,omitempty"`
 	// Scheduled says that its VM's Schedule has taken it, and so may prune it.
 	Scheduled bool `cbor:"1340,keyasint,omitempty"`
 }
 
 // IsSound reports whether it is whole, as far as anyone knows.
 func (s *DiskSnapshot) IsSound() bool { return s.State == SnapshotReady && s.Problem == "" }
+
+// IsUsable is IsSound, but for doubts.
+func (s *DiskSnapshot) IsUsable() bool { return s.State == SnapshotReady && s.Damaged == 0 }
 
 // Ref is for one that has been ready.
 func (s *DiskSnapshot) Ref() vm.SnapshotRef {

@@ -26,6 +26,30 @@ func ChooseAll(s *store.View, vms []*model.VM, avoid id.Host) (map[id.VM]id.Host
 	return chosen, nil
 }
 
+// ChooseMost is ChooseAll for VMs of which some may stay. It says why each of those has no host.
+func ChooseMost(s *store.View, vms []*model.VM, avoid id.Host) (chosen map[id.VM]id.Host, refusals map[id.VM]*model.Error) {
+	refusals = map[id.VM]*model.Error{}
+	p := New(s)
+	vms = slices.DeleteFunc(slices.Clone(vms), func(v *model.VM) bool {
+		if p.Find(v, avoid) == 0 {
+			refusals[v.ID] = p.NoRoom(v, avoid)
+		}
+		return refusals[v.ID] != nil
+	})
+	if all, err := ChooseAll(s, vms, avoid); err == nil {
+		return all, refusals
+	}
+	chosen = map[id.VM]id.Host{}
+	for _, v := range p.largestFirst(vms) {
+		if to := p.Choose(v, avoid); to != 0 {
+			chosen[v.ID] = to
+		} else {
+			refusals[v.ID] = p.NoRoom(v, avoid)
+		}
+	}
+	return chosen, refusals
+}
+
 // largestFirst orders VMs by the largest share that each takes of what the open hosts have of any resource.
 func (p *Placer) largestFirst(vms []*model.VM) []*model.VM {
 	var all store.Load
@@ -66,11 +90,11 @@ func (k *packing) place(vms []*model.VM) bool {
 	if len(vms) == 0 {
 		return true
 	}
-	need, b := k.Need(vms[0]), k.base.BoundsOf(vms[0], &k.spreads)
+	need, b, occupied := k.Need(vms[0]), k.base.BoundsOf(vms[0], &k.spreads), k.withOldGuest(vms[0])
 	var candidates []*store.Slot
 	k.effort -= k.sorted().Count
 	for s := range k.open.WithRoom(need.Least()) {
-		if s.Host != k.avoid && b.AllowZone(s.Zone) && b.AllowHost(s.Host) && k.fits(s, need) && !k.Crowded(s) {
+		if s.Host != k.avoid && !slices.Contains(occupied, s.Host) && b.AllowZone(s.Zone) && b.AllowHost(s.Host) && k.fits(s, need) && !k.Crowded(s) {
 			candidates = append(candidates, &s)
 		}
 	}

@@ -122,10 +122,23 @@ func (p *Placer) Choose(v *model.VM, avoid id.Host) id.Host {
 	return best
 }
 
+// withOldGuest lists the hosts on which a guest may still run on one of the VM's kept disks. The VM could not start there.
+func (p *Placer) withOldGuest(v *model.VM) (hosts []id.Host) {
+	if v.Disk == 0 && v.Recovering == 0 && !v.DiskLost {
+		return nil
+	}
+	for _, d := range p.base.KeptOf(v.Tenant, v.ID) {
+		if d.MayBeOccupied || d.Signs.Has(vm.Occupied) {
+			hosts = append(hosts, d.Host)
+		}
+	}
+	return hosts
+}
+
 func (p *Placer) Find(v *model.VM, avoid id.Host) id.Host {
-	n, b := p.Need(v), p.base.BoundsOf(v, &p.spreads)
+	n, b, occupied := p.Need(v), p.base.BoundsOf(v, &p.spreads), p.withOldGuest(v)
 	suits := func(s store.Slot) bool {
-		return s.Host != avoid && s.Load < 1e6 && b.AllowHost(s.Host) && p.fits(s, n) && !p.Crowded(s)
+		return s.Host != avoid && !slices.Contains(occupied, s.Host) && s.Load < 1e6 && b.AllowHost(s.Host) && p.fits(s, n) && !p.Crowded(s)
 	}
 	least := p.leastLoaded(n, b.AllowZone, suits)
 	if least.Host == 0 {
@@ -206,6 +219,8 @@ func (p *Placer) NoRoom(v *model.VM, avoid id.Host) *model.Error {
 		return model.Refuse(model.CodeNoCapacity, "", "no host can take VM %s: those with room have VMs of %d tenants, which is the limit", v.Name, policy.MaxTenants)
 	}
 	switch {
+	case suitable && p.withOldGuest(v) != nil:
+		return model.Refuse(model.CodeNoCapacity, "", "no host that could take VM %s has %s free, but for any on which its former guest may still run", v.Name, n)
 	case suitable:
 		return model.Refuse(model.CodeNoCapacity, "", "no host that could take VM %s has %s free", v.Name, n)
 	case n.Repository:

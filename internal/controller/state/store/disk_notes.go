@@ -102,17 +102,26 @@ type Noters struct {
 }
 
 func (s *View) FindNoters() (n Noters) {
-	away := 0
 	for h := range s.hosts.Values() {
 		if h.TakesNotes() {
 			n.Hosts = append(n.Hosts, h.ID)
+		}
+	}
+	slices.Sort(n.Hosts) // Ids are random, so the first are spread over racks and zones.
+	n.Hosts, n.TooFew = n.Hosts[:min(len(n.Hosts), MaxNoters)], s.hasTooFewNoters()
+	return n
+}
+
+func (s *View) hasTooFewNoters() bool {
+	here, away := 0, 0
+	for h := range s.hosts.Values() {
+		if h.TakesNotes() {
+			here++
 		} else if h.Kind == vm.Guests && !s.ledger.Host(h.ID).Off {
 			away++
 		}
 	}
-	slices.Sort(n.Hosts) // Ids are random, so the first are spread over racks and zones.
-	n.Hosts, n.TooFew = n.Hosts[:min(len(n.Hosts), MaxNoters)], away > len(n.Hosts)
-	return n
+	return away > here
 }
 
 // AnswersNote returns the disk whose note a host's report is a new answer to, or nil.

@@ -25,7 +25,7 @@ func (s *View) IsRecovering(target id.VM) bool {
 // One that is only in doubt is worth a try, since a restore checks every byte.
 func (s *View) NewestUsable(v id.VM) *model.DiskSnapshot {
 	for _, found := range slices.Backward(s.snapshots.ofVM(v)) {
-		if found.State == model.SnapshotReady && found.Damaged == 0 {
+		if found.IsUsable() {
 			return found
 		}
 	}
@@ -33,6 +33,7 @@ func (s *View) NewestUsable(v id.VM) *model.DiskSnapshot {
 }
 
 // RecoveryOf returns the snapshot from which a VM on a dead host would be recovered, or else why it cannot be.
+// Every recovery passes it, and none gives a disk up while the state knows that the new one could not boot.
 func (s *View) RecoveryOf(v *model.VM) (from *model.DiskSnapshot, obstacle string) {
 	d, from := s.Disk(v.Disk), s.NewestUsable(v.ID)
 	switch {
@@ -42,8 +43,15 @@ func (s *View) RecoveryOf(v *model.VM) (from *model.DiskSnapshot, obstacle strin
 		return nil, "it has gone on with a later disk, which a restore of the cluster has forgotten"
 	case d.AwaitsCensus && s.censusIsOpen():
 		return nil, "the cluster has been restored, and a host that has yet to report its disks may have a later one"
+	case v.DiskLost:
+		return nil, "its data has been discarded"
 	case from == nil:
 		return nil, "it has no sound snapshot"
+	case v.Recovering != 0: // It has no disk left to give up.
+	case !slices.ContainsFunc(s.snapshots.ofVM(v.ID), func(found *model.DiskSnapshot) bool { return found.IsUsable() && !found.MaybeLost }):
+		return nil, "the repository may have lost all its snapshots; to show that one is whole, create a VM from it"
+	case (v.HasUnlistedDisk || !s.hosts.Get(v.Host).TakesNotes()) && s.hasTooFewNoters():
+		return nil, "its new disk could not boot while most hosts are down; the operator can bring them back, or declare them off"
 	}
 	return from, ""
 }
@@ -95,6 +103,8 @@ func (s *View) AutomaticRecoveryOf(v *model.VM) (from *model.DiskSnapshot, obsta
 		return nil, "the cluster has been restored, and may have forgotten its latest snapshots"
 	case v.RecoveryDoubted:
 		return nil, "a restore of the cluster may have undone a change to that setting; set --recover again"
+	case s.NewestSound(v.ID) == nil:
+		return nil, "it has no sound snapshot"
 	}
 	return s.RecoveryOf(v)
 }

@@ -71,8 +71,12 @@ func (s *View) LiveSnapshots(t id.Tenant) []*model.DiskSnapshot {
 }
 
 // NewlyDamaged returns up to so many of the snapshots in which damage has been found since the operator last named the repository.
-func (s *View) NewlyDamaged(limit int) (found []*model.DiskSnapshot) {
-	for key := range s.snapshots.damaged.From(snapshotKey{of: uint64(s.settings.Repository.Version)}) {
+func (s *View) NewlyDamaged(limit int) []*model.DiskSnapshot {
+	return s.DamagedSince(s.settings.Repository.Version, limit)
+}
+
+func (s *View) DamagedSince(v id.Version, limit int) (found []*model.DiskSnapshot) {
+	for key := range s.snapshots.damaged.From(snapshotKey{of: uint64(v)}) {
 		if len(found) == limit {
 			break
 		}

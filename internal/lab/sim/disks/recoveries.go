@@ -17,6 +17,9 @@ const RecoveredWell Promise = "A recovery is from a dead host, and to the VM's n
 // RecoveredUnasked is the promise of the recoveries that the log begins.
 const RecoveredUnasked Promise = "A VM recovers by itself only if it has asked to, after its wait, and not in a restore"
 
+// RecoveryBoots is the promise that no disk is given up in vain.
+const RecoveryBoots Promise = "A VM that is recovered runs before any fault heals, unless it was stopped or in rescue"
+
 const recoveryWait = 2 * time.Minute
 
 // RunWithRecoveries has hosts die under scheduled VMs, and lets anything happen while those are recovered.
@@ -34,6 +37,59 @@ func RunWithRecoveries(seed uint64, trace func(string)) Outcome {
 	}
 	w.liftProtections()
 	w.checkSnapshotsRecover()
+	w.endTasks()
+	return w.Outcome
+}
+
+// RunWithHardRecoveries has a VM's host die beside other troubles, which then last. No step fails.
+func RunWithHardRecoveries(seed uint64, trace func(string)) Outcome {
+	w := newWorld(seed, trace)
+	w.aiming = true
+	w.nameRepository()
+	w.create(w.tenants[0], w.hosts[0].id)
+	w.settle()
+	target := w.vms()[0].ID
+	w.safeguard(w.log.FindVM(target), change.SafeguardsPatch{SnapshotEvery: new(int(snapshotInterval / time.Second))})
+	w.passIntervals(1)
+	switch v := w.log.FindVM(target); seed % 4 {
+	case 0:
+		w.hosts = append(w.hosts, w.enrol("host-3"), w.enrol("host-4"))
+		w.settle()
+		for _, h := range w.hosts[3-w.IntN(2):] {
+			w.saw("an empty host is off")
+			w.maintain(h)
+			h.powerOff()
+			w.fence(h)
+		}
+	case 1:
+		w.saw("the repository is lost")
+		clear(w.objects)
+		for _, s := range w.snapshots() {
+			w.truth.deleted[s.ID] = true
+		}
+		w.apply(apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/snapshots"}, Accept: true}})
+		w.rest(quietRounds)
+	case 3:
+		w.guestOf(v).life.deaf = true
+	}
+	for death := 0; death < 2 && w.Violation == ""; death++ {
+		was := w.log.FindVM(target)
+		h := w.host(was.Host)
+		h.cut = true
+		w.fence(h)
+		w.recover(was)
+		w.rest(quietRounds)
+		now := w.log.FindVM(target)
+		if now.Disk == was.Disk {
+			w.saw("a recovery is refused")
+			break
+		}
+		if !w.guestOf(now).isUp() {
+			w.fail(RecoveryBoots, "%+v has the disk %+v", now, w.log.Disk(now.Disk))
+		}
+		h.cut = false
+		w.rest(quietRounds)
+	}
 	w.endTasks()
 	return w.Outcome
 }

@@ -79,6 +79,12 @@ func TestRecoveriesKeepTheirPromises(t *testing.T) {
 	playSeeds(t, RunWithRecoveries, *seeds/8, []string{"done: recover", "done: drain from snapshots", "failed: drain from snapshots", "a host dies in a recovery", "a VM recovers by itself", "a backup is restored"})
 }
 
+func TestNoRecoveryGivesADiskUpInVain(t *testing.T) {
+	playSeeds(t, RunWithHardRecoveries, *seeds/4, []string{
+		"an empty host is off", "the repository is lost", "set aside: the button is ignored", "a recovery is refused", "a VM recovers by itself", "done: recover",
+	})
+}
+
 // playSeeds also wants each of some paths to be taken.
 func playSeeds(t *testing.T, run func(uint64, func(string)) Outcome, seeds uint64, paths []string) {
 	t.Parallel()
