@@ -66,6 +66,16 @@ func (c *Client) ExportKeptDisk(ctx context.Context, disk DiskID, w io.Writer) e
 	return c.do(ctx, call{method: http.MethodGet, path: "/v1/disks" + segment(disk) + "/content", out: w, slow: exportPatience})
 }
 
+// SalvageDisk is ExportDisk for a damaged disk. The blocks that its host cannot read are zeros in the file.
+func (t *TenantClient) SalvageDisk(ctx context.Context, vm VMID, w io.Writer) error {
+	return t.c.do(ctx, call{method: http.MethodGet, path: t.diskPath(vm) + "?salvage=true", out: w, slow: exportPatience})
+}
+
+// SalvageKeptDisk is SalvageDisk for a disk that no VM has. Operators only.
+func (c *Client) SalvageKeptDisk(ctx context.Context, disk DiskID, w io.Writer) error {
+	return c.do(ctx, call{method: http.MethodGet, path: "/v1/disks" + segment(disk) + "/content?salvage=true", out: w, slow: exportPatience})
+}
+
 func (t *TenantClient) diskPath(vm VMID) string { return t.path + "/vms" + segment(vm) + "/disk" }
 
 // KeptDiskImport names the disk that a VM is to get a copy of.

@@ -139,6 +139,19 @@ func (s *Service) export(x *exchange, request bulk.DiskRequest) error {
 		return err
 	}
 	defer disk.close()
+	if request.Salvage {
+		const mostNamed = 100
+		var lostBytes int64
+		var lostAt []int64
+		disk.Salvage(func(at, length int64) {
+			if lostBytes += length; len(lostAt) < mostNamed {
+				lostAt = append(lostAt, at)
+			}
+		})
+		defer func() {
+			s.Log.Warn("a disk has been salvaged", "disk", request.Disk, "unreadable_bytes", lostBytes, "first_offsets", lostAt)
+		}()
+	}
 	flat, err := disk.Flatten(request.SizeMiB)
 	if err != nil {
 		return refuseFor(http.StatusUnprocessableEntity, err)

@@ -44,6 +44,8 @@ type DiskRequest struct {
 	Generation vm.Generation
 	// SizeMiB is what an export must have, since a stopped guest's disk grows only when it next starts.
 	SizeMiB int
+	// Salvage has an export give zeros for the blocks that the host cannot read.
+	Salvage bool
 	// Rescue asks for a file of the rescue disk that lies in the disk's folder.
 	Rescue bool
 }

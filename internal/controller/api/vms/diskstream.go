@@ -71,8 +71,16 @@ func hostRefusal(c *frame.Caller, err error) *client.Error {
 	return frame.Fail(client.CodeHostUnreachable, "", "the disk's host could not serve the request, and the controller's log says why")
 }
 
-func (s routes) exportDisk(ctx context.Context, in *view.VMRead) (*huma.StreamResponse, error) {
-	return s.export(ctx, func(st *store.View, c *frame.Caller) (*model.Disk, error) {
+// Salvaging is the option of an export.
+type Salvaging struct {
+	Salvage bool `query:"salvage" doc:"Give zeros for the blocks that the host cannot read, where the download would otherwise break off."`
+}
+
+func (s routes) exportDisk(ctx context.Context, in *struct {
+	view.VMRead
+	Salvaging
+}) (*huma.StreamResponse, error) {
+	return s.export(ctx, in.Salvage, func(st *store.View, c *frame.Caller) (*model.Disk, error) {
 		v, err := view.FindVM(c, st, in.VM)
 		if err != nil {
 			return nil, err
@@ -90,8 +98,9 @@ func (s routes) exportDisk(ctx context.Context, in *view.VMRead) (*huma.StreamRe
 
 func (s routes) exportKeptDisk(ctx context.Context, in *struct {
 	Disk client.DiskID `path:"disk"`
+	Salvaging
 }) (*huma.StreamResponse, error) {
-	return s.export(ctx, func(st *store.View, _ *frame.Caller) (*model.Disk, error) {
+	return s.export(ctx, in.Salvage, func(st *store.View, _ *frame.Caller) (*model.Disk, error) {
 		disk, err := parseDisk(in.Disk)
 		if err != nil {
 			return nil, err
@@ -104,7 +113,7 @@ func (s routes) exportKeptDisk(ctx context.Context, in *struct {
 	})
 }
 
-func (s routes) export(ctx context.Context, find func(*store.View, *frame.Caller) (*model.Disk, error)) (*huma.StreamResponse, error) {
+func (s routes) export(ctx context.Context, salvage bool, find func(*store.View, *frame.Caller) (*model.Disk, error)) (*huma.StreamResponse, error) {
 	c := frame.CallerOf(ctx)
 	var disk *model.Disk
 	var host bulk.Peer
@@ -122,7 +131,7 @@ func (s routes) export(ctx context.Context, find func(*store.View, *frame.Caller
 	if err := c.Charge(relayCost); err != nil {
 		return nil, err
 	}
-	resp, err := host.Open(ctx, bulk.ExportPath, bulk.DiskRequest{Disk: disk.ID, Generation: disk.LeastGeneration(), SizeMiB: disk.SizeMiB}, nil) //nolint:bodyclose // the stream does
+	resp, err := host.Open(ctx, bulk.ExportPath, bulk.DiskRequest{Disk: disk.ID, Generation: disk.LeastGeneration(), SizeMiB: disk.SizeMiB, Salvage: salvage}, nil) //nolint:bodyclose // the stream does
 	if err != nil {
 		return nil, hostRefusal(c, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -17,6 +18,9 @@ type layer struct {
 	below *layer
 	// raw says that the file is the disk itself, and has no header. Earlier releases kept such images as they came.
 	raw bool
+
+	// onLost, unless it is nil, is told of each block of the disk that the device or its file system refuses, which then reads as zeros.
+	onLost func(at, length int64)
 
 	l2   []uint64 // the table that was read last
 	l2At uint64
@@ -98,10 +102,30 @@ func (l *layer) read(p []byte, at uint64) error {
 		if err != nil {
 			return err
 		}
-		if err := e.read(p[:e.length]); err != nil {
+		err = e.read(p[:e.length])
+		if errors.Is(err, syscall.EIO) && l.onLost != nil {
+			err = l.salvage(e, p[:e.length], at)
+		}
+		if err != nil {
 			return err
 		}
 		p, at = p[e.length:], at+e.length
+	}
+	return nil
+}
+
+// salvage reads an extent by the smallest blocks that a host's file system refuses.
+func (l *layer) salvage(e extent, p []byte, at uint64) error {
+	const blockBytes = 4096
+	for len(p) > 0 {
+		n := min(uint64(len(p)), blockBytes-e.offset%blockBytes)
+		if err := e.read(p[:n]); errors.Is(err, syscall.EIO) {
+			clear(p[:n])
+			l.onLost(int64(at), int64(n))
+		} else if err != nil {
+			return err
+		}
+		p, at, e.offset = p[n:], at+n, e.offset+n
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ func Open(disk, image *os.File) (*Disk, error) {
 	return &Disk{top}, nil
 }
 
+// Salvage has every later read give zeros for each block of data that gives an I/O error, and tell lost of it. The files' tables must still be readable.
+func (d *Disk) Salvage(lost func(at, length int64)) { d.top.onLost = lost }
+
 // Size is what a guest sees.
 func (d *Disk) Size() int64 { return int64(d.top.Size) }
 
