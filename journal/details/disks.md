@@ -20,7 +20,7 @@ The API shows New and Claimed as `new`. A restore of the cluster makes both Read
 
 **Notes tell a restored log of the switches that it has forgotten.** Once a VM has been switched to another disk, and that disk is whole, hosts sync a *note* of it to `qemu-notes.json`, beside their stores. The disk boots only then.
 Every host that has a disk of the VM takes the note. If one is away or cannot write, up to 64 other hosts take it, and the boot waits while most hosts are down and not declared off. A VM's only disk needs no note.
-Hosts keep their notes for good. After a restore they report those since the backup, and the backup's disk boots unless a later note names a disk that may still exist. A live move's verdict counts as a note.
+Hosts keep their notes for good. One that has `qemu.noted` and no notes has lost them: it is sent them again, and vouches for no disk in a census until then. After a restore they report those since the backup, and the backup's disk boots unless a later note names a disk that may still exist. A live move's verdict counts as a note.
 If `status` says that a host cannot read its notes, put that file back from a copy, or delete it.
 
 **Generations expose old copies.** A disk's id and generation are in the header of its own file. The host raises the generation before each boot and after each stop, and the log keeps the highest that it has heard.

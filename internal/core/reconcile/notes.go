@@ -10,7 +10,7 @@ import (
 
 // decideNotes needs no store, since notes lie beside it.
 func (d *decision) decideNotes() {
-	lacking := false
+	lacking := d.seen.Store.NotesLost && d.want.Store.AllNotes
 	for _, n := range d.want.Notes {
 		if d.seen.Store.Notes.Has(n) {
 			d.tell(n)
@@ -30,6 +30,7 @@ func (d *decision) tell(n vm.Note) {
 // tellForgotten reports the switches that a restored log may lack. A stray's note goes without a census too, since the backup may lack this host.
 func (d *decision) tellForgotten() {
 	found, store := d.seen.Store, d.want.Store
+	d.Store.NotesLost = found.NotesLost
 	if found.NotesUnread != "" {
 		d.Store.Census, d.Store.Problem = 0, vm.NotesUnread+found.NotesUnread
 	}

@@ -45,6 +45,8 @@ type StoreSpec struct {
 	Census id.Version `cbor:"5,keyasint,omitempty"`
 	// CensusAfter is the version of the backup. The host reports its notes since then.
 	CensusAfter id.Version `cbor:"1060,keyasint,omitempty"`
+	// AllNotes says that the assignment has all the notes that the log can give a host which has lost its own.
+	AllNotes bool `cbor:"1061,keyasint,omitempty"`
 	// Accepted is the version at which an operator last accepted a store.
 	Accepted id.Version `cbor:"1020,keyasint,omitempty"`
 }
@@ -68,6 +70,8 @@ type StoreStatus struct {
 	// Census repeats the StoreSpec's. An agent holds it back until its reports of strays and notes are confirmed. It cannot wait
 	// to be told of those disks, since a copy of one that is recorded on another host stays a stray.
 	Census id.Version `cbor:"6,keyasint,omitempty"`
+	// NotesLost says that the host has had notes that it no longer has.
+	NotesLost bool `cbor:"1060,keyasint,omitempty"`
 	// Renewal is empty unless a guest still runs in a QEMU that an earlier release started. It is Renewing, or says what has failed.
 	Renewal string `cbor:"1040,keyasint,omitempty"`
 	// Accepted repeats the StoreSpec's. A report from before the host heard of an acceptance may be of the store that is to be replaced.
@@ -104,6 +108,7 @@ type Inventory struct {
 	// Notes are set even if there is no store. NotesUnread is why they could not be read.
 	Notes       Notes
 	NotesUnread string
+	NotesLost   bool // see StoreStatus
 	// Repository is what the host last found of the snapshot repository.
 	Repository RepositoryStatus
 }

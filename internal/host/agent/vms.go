@@ -319,7 +319,7 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 	case reconcile.Keep:
 		return r.disks.Keep(a.Disk, a.For)
 	case reconcile.NoteSwitches:
-		return r.disks.Note(want.Notes)
+		return r.disks.Note(want.Notes, want.Store.AllNotes)
 	case reconcile.Receive:
 		return r.disks.Receive(ctx, *disk)
 	case reconcile.Resume:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,12 +21,19 @@ import (
 type notebook struct {
 	// writing is not held by readers, so a sync that hangs holds up no survey.
 	writing sync.Mutex
-	synced  atomic.Pointer[vm.Notes]
+	synced  atomic.Pointer[keptNotes]
+}
+
+type keptNotes struct {
+	notes vm.Notes
+	lost  bool
 }
 
 type notesFile struct {
 	Format int         `json:"format"`
 	Notes  []savedNote `json:"notes"`
+	// Lost says that an earlier file had notes that this one may lack.
+	Lost bool `json:"lost,omitempty"`
 }
 
 type savedNote struct {
@@ -38,13 +46,38 @@ type savedNote struct {
 
 func (s *Store) notesPath() string { return s.beside("-notes.json") }
 
-// Notes returns those that would survive a power cut.
-func (s *Store) Notes() (vm.Notes, error) {
-	if known := s.notebook.synced.Load(); known != nil {
-		return *known, nil
+// notedPath is an empty file that says that the host has had notes.
+func (s *Store) notedPath() string { return s.beside(".noted") }
+
+// markNoted also syncs the name of the notes' file, since the last agent may have ended just after its rename.
+func (s *Store) markNoted() error {
+	if missing(s.notedPath()) {
+		_ = os.WriteFile(s.notedPath(), nil, 0o600) // A folder that takes no writes must still tell of its notes.
 	}
+	return s.syncDir(filepath.Dir(s.notesPath()))
+}
+
+// Notes returns those that would survive a power cut. lost says that the host has had others.
+func (s *Store) Notes() (_ vm.Notes, lost bool, _ error) {
+	known := s.notebook.synced.Load()
+	if known == nil {
+		read, err := s.readNotes()
+		if err != nil {
+			return nil, false, err
+		}
+		s.notebook.synced.CompareAndSwap(nil, read)
+		known = s.notebook.synced.Load()
+	}
+	return known.notes, known.lost, nil
+}
+
+func (s *Store) readNotes() (*keptNotes, error) {
 	var file notesFile
-	if err := settings.Read(s.notesPath(), format, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := settings.Read(s.notesPath(), format, &file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &keptNotes{vm.Notes{}, !missing(s.notedPath())}, nil
+	}
+	if err := cmp.Or(err, s.markNoted()); err != nil { // A damaged file is marked too, since it is about to be deleted.
 		return nil, err
 	}
 	notes := vm.Notes{}
@@ -58,25 +91,18 @@ func (s *Store) Notes() (vm.Notes, error) {
 		}
 		notes[disk] = vm.Note{Tenant: tenant, VM: of, Disk: disk, Host: host, Version: saved.Version}
 	}
-	// The last agent may have ended between the file's rename and the sync of that.
-	if len(notes) > 0 {
-		if err := s.syncDir(filepath.Dir(s.notesPath())); err != nil {
-			return nil, err
-		}
-	}
-	s.notebook.synced.CompareAndSwap(nil, &notes)
-	return *s.notebook.synced.Load(), nil
+	return &keptNotes{notes, file.Lost}, nil
 }
 
-// Note returns once the notes would survive a power cut.
-func (s *Store) Note(news []vm.Note) error {
+// Note returns once the notes would survive a power cut. all says that they make up for any that were lost.
+func (s *Store) Note(news []vm.Note, all bool) error {
 	s.notebook.writing.Lock()
 	defer s.notebook.writing.Unlock()
-	known, err := s.Notes()
+	known, lost, err := s.Notes()
 	if err != nil {
 		return err
 	}
-	notes, file := maps.Clone(known), notesFile{Format: format}
+	notes, file := maps.Clone(known), notesFile{Format: format, Lost: lost && !all}
 	for _, n := range news {
 		if !notes.Has(n) {
 			notes[n.Disk] = n
@@ -89,6 +115,9 @@ func (s *Store) Note(news []vm.Note) error {
 	if err := settings.Write(s.notesPath(), file); err != nil {
 		return err
 	}
-	s.notebook.synced.Store(&notes)
+	if err := s.markNoted(); err != nil {
+		return err
+	}
+	s.notebook.synced.Store(&keptNotes{notes, file.Lost})
 	return nil
 }

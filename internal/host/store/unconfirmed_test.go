@@ -61,7 +61,9 @@ func TestTheLogNeverKnowsWhatTheDeviceLacks(t *testing.T) {
 		"end":    func(s *Store) error { return errors.Join(s.JoinRun(2), s.EndRun(2)) },
 		"accept": func(s *Store) error { return s.Accept(spec(1)) },
 		"raise":  func(s *Store) error { return s.Raise(context.Background()) },
-		"note":   func(s *Store) error { return s.Note([]vm.Note{{Tenant: 1, VM: 1, Disk: 1, Host: 1, Version: 9}}) },
+		"note": func(s *Store) error {
+			return s.Note([]vm.Note{{Tenant: 1, VM: 1, Disk: 1, Host: 1, Version: 9}}, false)
+		},
 		"decide": onDisk(1, func(s *Store, d *Disk) error { return s.Decide(d, vm.Verdict{On: 7}) }),
 		"rescue": onDisk(1, func(_ *Store, d *Disk) error {
 			return errors.Join(d.DropRescue(), d.BeginRescue(), os.WriteFile(d.RescuePath(LayerFile), layerOf(0), 0o600), d.CommitRescue(6, 1<<20, 1<<20))
@@ -83,7 +85,7 @@ func TestTheLogNeverKnowsWhatTheDeviceLacks(t *testing.T) {
 			}
 			survey := func(s *Store) *vm.Inventory {
 				found := s.Survey(want)
-				found.Notes, _ = s.Notes() // There are none then.
+				found.Notes, _, _ = s.Notes() // There are none then.
 				return found
 			}
 			prepare := func() {

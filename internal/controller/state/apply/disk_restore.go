@@ -23,7 +23,7 @@ func (w *write) beginCensus(backup id.Version) {
 		if h.Store.Census == 0 { // Otherwise it has yet to tell what an earlier backup lacked.
 			h.Store.CensusAfter = backup
 		}
-		h.Store.Census, h.Store.CensusOf = w.version, ofGuests
+		h.Store.Census, h.Store.CensusOf, h.Store.CensusBlind = w.version, ofGuests, false
 	}
 }
 
@@ -58,12 +58,13 @@ func (w *write) followCensus() {
 		if w.OwesCensus(h) {
 			return
 		}
-		asked, heard = max(asked, h.Store.CensusOf), heard+model.CountTrue(h.Store.CensusOf != 0 && h.Store.Census == 0)
+		asked, heard = max(asked, h.Store.CensusOf), heard+model.CountTrue(h.Store.CensusOf != 0 && h.Store.Census == 0 && !h.Store.CensusBlind)
 	}
 	for _, d := range w.AllDisks() {
 		if d.Doubted && w.HostEntry(d.Host).Store.Census == 0 {
-			counted := *d
-			counted.AwaitsCensus, counted.Unvouched = false, (d.AwaitsCensus || d.Unvouched) && 2*heard < asked
+			// A switch away from it may have been noted only by its own host and one other.
+			counted, unwitnessed := *d, w.HostEntry(d.Host).Store.CensusBlind && heard+1 < asked
+			counted.AwaitsCensus, counted.Unvouched = false, (d.AwaitsCensus || d.Unvouched) && (unwitnessed || 2*heard < asked)
 			w.putDisk(&counted)
 			w.toNote = append(w.toNote, d.VM) // The host may have shown that a later disk is gone.
 		}

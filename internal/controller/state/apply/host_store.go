@@ -17,7 +17,7 @@ func (w *write) noteStore(h *store.HostEntry, n *model.HostNote) {
 	}
 	was := h.Store
 	w.UpdateHost(h, func() { h.Kind, h.Store = cmp.Or(n.Kind, h.Kind), was.Heard(n.Store) })
-	if h.Store.ID != was.ID || h.Store.Generation != was.Generation || h.Store.Adopt != was.Adopt || h.Store.Census != was.Census {
+	if h.Store.ID != was.ID || h.Store.Generation != was.Generation || h.Store.Adopt != was.Adopt || h.Store.Census != was.Census || h.Store.NotesLost != was.NotesLost {
 		w.reassign(h)
 	}
 	if h.Store.Lost {

@@ -1522,7 +1522,7 @@ func appendPackedModelHostNote(b []byte, x *model.HostNote) []byte {
 	has1 |= pack.Bit(bool(x.CutOff), 2)
 	has1 |= pack.Bit(x.Sent.Session != 0 || x.Sent.At != 0, 3)
 	has1 |= pack.Bit(x.Kind != 0, 4)
-	has1 |= pack.Bit(x.Store.ID != 0 || x.Store.Generation != 0 || x.Store.HoldsMiB != 0 || x.Store.Problem != "" || x.Store.Repository.Version != 0 || x.Store.Repository.Problem != "" || bool(x.Store.Repository.ReadOnly) || x.Store.Census != 0 || x.Store.Accepted != 0 || x.Store.Renewal != "", 5)
+	has1 |= pack.Bit(x.Store.ID != 0 || x.Store.Generation != 0 || x.Store.HoldsMiB != 0 || x.Store.Problem != "" || x.Store.Repository.Version != 0 || x.Store.Repository.Problem != "" || bool(x.Store.Repository.ReadOnly) || x.Store.Census != 0 || x.Store.Accepted != 0 || x.Store.Renewal != "" || bool(x.Store.NotesLost), 5)
 	has1 |= pack.Bit(x.Exposed != nil, 6)
 	has1 |= pack.Bit(len(x.Resolvers) > 0, 7)
 	has1 |= pack.Bit(len(x.Faults) > 0, 8)
@@ -3626,6 +3626,7 @@ func appendPackedVmStoreStatus(b []byte, x *vm.StoreStatus) []byte {
 	has1 |= pack.Bit(x.Census != 0, 5)
 	has1 |= pack.Bit(x.Accepted != 0, 6)
 	has1 |= pack.Bit(x.Renewal != "", 7)
+	has1 |= pack.Bit(bool(x.NotesLost), 8)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.ID))
@@ -3655,7 +3656,7 @@ func appendPackedVmStoreStatus(b []byte, x *vm.StoreStatus) []byte {
 }
 
 func readPackedVmStoreStatus(r *pack.Reader, x *vm.StoreStatus) {
-	has1 := r.Mask(8)
+	has1 := r.Mask(9)
 	if has1&(1<<0) != 0 {
 		x.ID = id.Store(r.Number())
 	}
@@ -3680,6 +3681,7 @@ func readPackedVmStoreStatus(r *pack.Reader, x *vm.StoreStatus) {
 	if has1&(1<<7) != 0 {
 		x.Renewal = string(r.Text())
 	}
+	x.NotesLost = has1&(1<<8) != 0
 }
 
 func appendPackedWireAddressPage(b []byte, x *wire.AddressPage) []byte {
@@ -5968,6 +5970,7 @@ var (
 		Problem    string
 		Repository vm.RepositoryStatus
 		Census     id.Version
+		NotesLost  bool
 		Renewal    string
 		Accepted   id.Version
 	}(vm.StoreStatus{})
@@ -6427,4 +6430,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xcce2f165
+const PackedLayout = 0x2737c001

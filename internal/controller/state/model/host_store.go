@@ -23,6 +23,9 @@ type Store struct {
 	Census      id.Version `cbor:"9,keyasint,omitempty"`
 	CensusAfter id.Version `cbor:"1060,keyasint,omitempty"`
 	CensusOf    int        `cbor:"1061,keyasint,omitempty"`
+	// NotesLost is the host's last word. CensusBlind says that it was so in its last census, which therefore vouches for no disk.
+	NotesLost   bool `cbor:"1062,keyasint,omitempty"`
+	CensusBlind bool `cbor:"1063,keyasint,omitempty"`
 	// Accepted is the version at which an operator last accepted a store. A disk from before then may lie in another.
 	Accepted id.Version `cbor:"1020,keyasint,omitempty"`
 	// Repository is the host's last word on the snapshot repository.
@@ -61,6 +64,9 @@ func (h *Host) StoreProblem() string {
 // ReachesStore reports whether the host can be expected to act on its disks now.
 func (h *Host) ReachesStore() bool { return h.Live && !h.Store.Lost }
 
+// AwaitsNotes reports whether its host is to be sent all notes again. A restored log does that only after the census, which must show the loss.
+func (s Store) AwaitsNotes() bool { return s.NotesLost && s.Census == 0 }
+
 // Heard returns the store as a host's word on it leaves it.
 func (s Store) Heard(status vm.StoreStatus) Store {
 	switch {
@@ -78,6 +84,7 @@ func (s Store) Heard(status vm.StoreStatus) Store {
 	default: // the host has yet to hear which store is its own
 		return s
 	}
+	s.NotesLost, s.CensusBlind = status.NotesLost, s.CensusBlind || status.NotesLost && s.Census != 0
 	if status.Census == s.Census {
 		s.Census = 0
 	}

@@ -56,7 +56,8 @@ func (s *View) Amendment(target id.Host, parts []model.Amended) (m vm.Amendment)
 		m.RemovedImages = s.settings.RemovedImages
 	}
 	m.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Accepted: h.Store.Accepted, Overcommit: h.Store.Overcommit, Census: h.Store.Census, CensusAfter: h.Store.CensusAfter}
-	m.Snapshots, m.Notes, m.Drained = s.snapshotWork(h), s.notesFor(h), s.Drained(target)
+	m.Store.AllNotes = h.Store.AwaitsNotes()
+	m.Snapshots, m.Notes, m.Drained = s.snapshotWork(h), s.withLostNotes(h, s.notesFor(h)), s.Drained(target)
 	return m
 }
 

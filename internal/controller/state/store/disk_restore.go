@@ -95,7 +95,7 @@ func (s *View) WhySuperseded(d *model.Disk) string {
 	case kept != nil:
 		return fmt.Sprintf(forgotten+"; an operator can import that kept disk, or delete it to go back to this one", "has since", kept[0].Disk)
 	case d.Unvouched:
-		return "most hosts have not reported since the cluster was restored, and they may know of a later disk; an operator can bring them back or, if they are gone for good, " + accept
+		return "most hosts have not reported since the cluster was restored, or some have lost their notes, so a later disk may be unknown; an operator can bring them back or, if they are gone for good, " + accept
 	}
 	return ""
 }

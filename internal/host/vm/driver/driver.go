@@ -52,7 +52,8 @@ type Disks interface {
 	Survey(want *vm.Assignment) *vm.Inventory
 	Adopt(ctx context.Context, want *vm.Assignment) error
 	Raise(ctx context.Context) error
-	Note(switches []vm.Note) error
+	// Note takes vm.StoreSpec's AllNotes too.
+	Note(switches []vm.Note, all bool) error
 
 	Reserve(ctx context.Context, disk vm.DiskSpec, image vm.Image) error
 	Make(ctx context.Context, disk vm.DiskSpec, image vm.Image) error

@@ -23,7 +23,7 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 	found := d.store.Survey(want)
 	d.addUnstored(found)
 	var err error
-	if found.Notes, err = d.store.Notes(); err != nil {
+	if found.Notes, found.NotesLost, err = d.store.Notes(); err != nil {
 		found.NotesUnread = err.Error()
 	}
 	found.Repository = d.transfers.Repository.Status(d.ctx, &want.Snapshots)
@@ -177,7 +177,7 @@ func (d *Driver) SetAside(ctx context.Context, vmID id.VM, disk id.Disk) error {
 func (d *Driver) Delete(disk id.Disk) error { return d.store.Delete(disk) }
 
 // Note implements driver.Disks.
-func (d *Driver) Note(switches []vm.Note) error { return d.store.Note(switches) }
+func (d *Driver) Note(switches []vm.Note, all bool) error { return d.store.Note(switches, all) }
 
 // Grow implements driver.Disks.
 func (d *Driver) Grow(ctx context.Context, spec vm.Spec) error {
