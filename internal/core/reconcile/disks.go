@@ -63,7 +63,9 @@ func (d *decision) decideDisks() {
 	for i := range d.want.Disks {
 		d.decideDisk(&d.want.Disks[i])
 	}
-	d.Store.Census = d.want.Store.Census
+	if !d.seen.Store.Incomplete {
+		d.Store.Census = d.want.Store.Census
+	}
 	for _, folder := range d.seen.Store.Folders {
 		switch {
 		case d.mayDelete(&folder) && !folder.Attached:

@@ -105,6 +105,8 @@ type Inventory struct {
 	Renewal  string // see StoreStatus
 	HoldsMiB uint64
 	Folders  []Folder
+	// Incomplete says that some folder could not be read, and may be a disk that the log lacks.
+	Incomplete bool
 	// Notes are set even if there is no store. NotesUnread is why they could not be read.
 	Notes       Notes
 	NotesUnread string

@@ -60,7 +60,7 @@ func (s *Store) catchUp() error {
 	if !s.behind || !s.admitted {
 		return nil
 	}
-	disks, err := s.list()
+	disks, err := s.listAll()
 	if err == nil {
 		err = s.condemn(disks, func(d *Disk) bool { return d.CopiedInRun })
 	}

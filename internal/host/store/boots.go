@@ -76,7 +76,7 @@ func (s *Store) claim(disk id.Disk) (*Disk, error) {
 // isRefused reports whether the log has a store, and the last survey did not find that.
 func (s *Store) isRefused() bool { return s.wanted != 0 && !s.admitted }
 
-func (s *Store) isOld(d *Disk) bool { return d.IsOld() || d.Generation < s.logged[d.Disk] }
+func (s *Store) isOld(d *Disk) bool { return d.IsOld() || d.Generation < s.logged[d.Disk].Generation }
 
 // JoinRun is Boot for a guest whose QEMU has its disk already. It writes nothing if that run has its link, and so does not wait for a store that hangs.
 func (s *Store) JoinRun(of id.VM) error {
@@ -159,7 +159,7 @@ func (s *Store) condemn(disks []*Disk, copied func(*Disk) bool) (err error) {
 
 // settleRuns ends the runs that a power cut has left, and gives those of earlier releases their links. The caller holds the lock, and the store is the log's.
 // Whatever fails here leaves a disk as it was, and the next raise tries again.
-func (s *Store) settleRuns(disks []*Disk) {
+func (s *Store) settleRuns(disks []*Disk) error {
 	err := s.condemn(disks, func(d *Disk) bool { return d.CopiedInRun })
 	for _, d := range disks {
 		switch {
@@ -170,9 +170,7 @@ func (s *Store) settleRuns(disks []*Disk) {
 			err = errors.Join(err, s.endRun(d))
 		}
 	}
-	if err == nil {
-		_ = os.RemoveAll(s.beside(pulsesSuffix))
-	}
+	return err
 }
 
 // Accept raises an old copy of a disk above every other that is known, which are then the old ones.

@@ -86,11 +86,11 @@ func (s *Store) Find(disk id.Disk) (*Disk, error) {
 }
 
 func (s *Store) find(disk id.Disk) (*Disk, error) {
-	disks, err := s.list()
+	disks, unread, err := s.list()
 	if i := slices.IndexFunc(disks, func(d *Disk) bool { return d.Disk == disk }); i >= 0 {
 		return disks[i], nil
 	}
-	return nil, cmp.Or(err, ErrAbsent)
+	return nil, cmp.Or(err, doubt(unread, vm.DiskSpec{ID: disk, VM: s.logged[disk].VM}), ErrAbsent)
 }
 
 // Attached reads the folder from which a VM boots.
@@ -105,20 +105,21 @@ func (s *Store) Attached(of id.VM) (*Disk, error) {
 }
 
 // list gives every folder an id of its own. Of two that claim one, the attached one keeps it, or else the newer.
-func (s *Store) list() ([]*Disk, error) {
-	var disks []*Disk
+func (s *Store) list() (disks []*Disk, unread []unreadFolder, _ error) {
 	taken := map[id.Disk]bool{}
 	known := s.readHighest()
 	for _, parent := range []string{guestsDir, detachedDir, keptDir} {
 		entries, err := os.ReadDir(filepath.Join(s.dir, parent))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, entry := range slices.Backward(entries) { // the names in keptDir end with a time
 			d, err := s.read(parent, entry.Name())
 			if err != nil {
-				return nil, err
-			} else if d == nil {
+				of, _ := vmOfFolder(entry.Name())
+				unread = append(unread, unreadFolder{parent, entry.Name(), of, err})
+			}
+			if d == nil {
 				continue
 			}
 			if taken[d.Disk] {
@@ -131,13 +132,17 @@ func (s *Store) list() ([]*Disk, error) {
 			taken[d.Disk], disks = true, append(disks, d)
 		}
 	}
-	return disks, nil
+	return disks, unread, nil
+}
+
+func vmOfFolder(name string) (id.VM, bool) {
+	const vmIDLength = len("vm-") + id.VMBits/4
+	return id.ParseVM(name[:min(len(name), vmIDLength)])
 }
 
 // read returns nil for what is no disk's folder.
 func (s *Store) read(parent, name string) (*Disk, error) {
-	const vmIDLength = len("vm-") + id.VMBits/4
-	vmID, ok := id.ParseVM(name[:min(len(name), vmIDLength)])
+	vmID, ok := vmOfFolder(name)
 	if !ok || parent == guestsDir && name != vmID.String() {
 		return nil, nil
 	}
@@ -186,10 +191,14 @@ func (d *Disk) identifyByMark(unread error) bool {
 
 // unreadable leaves the path out, since the VM's tenant may come to see it.
 func unreadable(file string, err error) string {
+	return fmt.Sprintf("its file %s cannot be read: %v", file, withoutPath(err))
+}
+
+func withoutPath(err error) error {
 	if ofFile, ok := errors.AsType[*fs.PathError](err); ok {
-		err = ofFile.Err
+		return ofFile.Err
 	}
-	return fmt.Sprintf("its file %s cannot be read: %v", file, err)
+	return err
 }
 
 // isUnread reports whether a file is there, but could not be read. Such a file may be sound, and must not be taken for a missing or a damaged one.

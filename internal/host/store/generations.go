@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -40,11 +41,13 @@ func (s *Store) raise() error {
 	if store == 0 {
 		return cmp.Or(err, errors.New("the store has gone"))
 	}
-	disks, err := s.list()
+	disks, unread, err := s.list()
 	if err != nil {
 		return err
 	}
-	s.settleRuns(disks)
+	if s.settleRuns(disks) == nil && unread == nil {
+		_ = os.RemoveAll(s.beside(pulsesSuffix))
+	}
 	var owed identity
 	_ = settings.Read(s.owedPath(), format, &owed) // As a rule there is none.
 	was := s.readHighest()
@@ -104,7 +107,7 @@ func (s *Store) overtake(replaced vm.StoreSpec) error {
 	if store == 0 || store == replaced.ID && generation >= known || generation >= known+lead {
 		return nil
 	}
-	disks, err := s.list()
+	disks, err := s.listAll()
 	if err == nil && store == replaced.ID {
 		err = s.condemn(disks, func(d *Disk) bool { return d.InRun && d.Damage == "" && !s.runs(d) })
 	}

@@ -21,6 +21,9 @@ type keeper struct {
 	// fd is the descriptor behind the Store's Dir. What it stands for changes, and its number does not. It is never closed, so that no path comes to lead to another file.
 	fd     int
 	sealed bool
+	// writer is a file of the sealed store that is open for writing, so the kernel refuses to make its file system read-only.
+	// A remount with any option asks for that, since mount(8) takes the other options from the seal's cover.
+	writer *os.File
 }
 
 // OpenSealed is Open for the agent, which needs root for it. It seals the store at once, since guests may run in it before the log is heard.
@@ -132,7 +135,8 @@ func (s *Store) followPlace(mayLeave bool) error {
 }
 
 func (s *Store) letGo() error {
-	s.keeper.sealed = false
+	s.keeper.writer.Close()
+	s.keeper.sealed, s.keeper.writer = false, nil
 	return s.keeper.lift()
 }
 
@@ -161,6 +165,9 @@ func (s *Store) surveySealed(want *vm.Assignment) (*vm.Inventory, error) {
 
 // mendSeal puts back whatever of the seal has been unmounted, and covers new mounts of the store. It returns the problem that is left.
 func (s *Store) mendSeal() (problem string) {
+	if s.keeper.writer == nil {
+		s.keeper.writer, _ = os.OpenFile(filepath.Join(s.dir, trialFile), os.O_WRONLY, 0) // The first trial makes it, and reports a store that takes no writes.
+	}
 	mend := s.keeper.apply
 	if s.isHidden() {
 		mend = s.keeper.cover

@@ -74,7 +74,7 @@ var errNotMounted = errors.New("qemu/ seems to lack its mount")
 func (s *Store) Adopt(want *vm.Assignment) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	disks, err := s.list()
+	disks, err := s.listAll()
 	if err != nil {
 		return err
 	}

@@ -438,3 +438,9 @@ func TestWhatRelease050LeftOfARunIsJudgedAndReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestARemountLeavesAnIdleSealedStoreWritable(t *testing.T) {
+	m := newMachine(t, "mkdir qemu; mount -t tmpfs tmpfs qemu", 1)
+	m.shell("mount -o remount,size=3g qemu || true")
+	m.bootsNewest(1)
+}

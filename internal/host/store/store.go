@@ -56,10 +56,10 @@ type Store struct {
 	mu sync.Mutex
 	// keeper is nil unless it was opened by OpenSealed.
 	keeper *keeper
-	// admitted says that the last survey found the log's store, which is wanted. logged has the generations that the log then had.
+	// admitted says that the last survey found the log's store, which is wanted. logged has the disks that the log then had.
 	admitted bool
 	wanted   id.Store
-	logged   map[id.Disk]vm.Generation
+	logged   map[id.Disk]vm.DiskSpec
 	// beatNote is the path at which the store's beat is noted, and behind says that the store is behind that.
 	beatNote string
 	behind   bool
@@ -204,9 +204,9 @@ func (s *Store) Reword(message string) string {
 
 func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 	sealed := s.admitted
-	s.admitted, s.wanted, s.logged = false, want.Store.ID, make(map[id.Disk]vm.Generation, len(want.Disks))
+	s.admitted, s.wanted, s.logged = false, want.Store.ID, make(map[id.Disk]vm.DiskSpec, len(want.Disks))
 	for _, spec := range want.Disks {
-		s.logged[spec.ID] = spec.Generation
+		s.logged[spec.ID] = spec
 	}
 	if want.Store.Adopt == vm.AdoptAnything {
 		if err := s.overtake(want.Store); err != nil {
@@ -222,7 +222,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		s.beatNote = s.beside(beatSuffix + store.String())
 		s.behind = s.isBehind()
 	}
-	disks, err := s.list()
+	disks, unread, err := s.list()
 	if err := cmp.Or(identityErr, err); err != nil {
 		return &vm.Inventory{Unreadable: err.Error()}
 	}
@@ -238,6 +238,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())
 		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()))
 	}
+	addDoubted(found, want, unread)
 	return found
 }
 

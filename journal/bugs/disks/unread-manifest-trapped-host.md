@@ -8,6 +8,6 @@ Found by a model tester of guests, which injected `EIO`.
 
 **Fix.** The layer's own mark says which disk such a folder is. That disk is unusable until its manifest can be read, and the manifest is never replaced. Only the operator is told a path.
 
-**What is left.** If the layer's header or the folder's verdict cannot be read either, the whole store still counts as unreadable. A folder with no name could be any disk, and that would be reported absent.
+A folder of which more cannot be read was [mended later](unread-folder-trapped-host.md).
 
 **Test.** `TestAManifestThatCannotBeReadCostsOnlyItsOwnDisk`.
