@@ -19,9 +19,13 @@ import (
 )
 
 func diskExport() *cobra.Command {
-	var kept bool
+	var kept, salvage bool
 	cmd := Command("export VM FILE", "Save the disk of a stopped VM as one qcow2 file; - is standard output", func(s *Session, args []string) error {
 		var length int64
+		export, exportKept, caveat := s.Tenant.ExportDisk, s.Client.ExportKeptDisk, ""
+		if salvage {
+			export, exportKept, caveat = s.Tenant.SalvageDisk, s.Client.SalvageKeptDisk, ", with zeros for any block that its host could not read"
+		}
 		err := WriteWhole(s.Command, args[1], func(file io.Writer) error {
 			to := meteredFile{file, newMeter(s, "exporting", "", 0)}
 			defer func() { to.meter.end(); length = to.meter.done }()
@@ -29,18 +33,22 @@ func diskExport() *cobra.Command {
 				if err := s.checkDisksOfTenant(args[0]); err != nil {
 					return err
 				}
-				return s.Client.ExportKeptDisk(s.Context(), client.DiskID(args[0]), to)
+				return exportKept(s.Context(), client.DiskID(args[0]), to)
 			}
-			return s.Tenant.ExportDisk(s.Context(), client.VMID(args[0]), to)
+			return export(s.Context(), client.VMID(args[0]), to)
 		})
+		if _, ofDownload := errors.AsType[*client.Error](err); ofDownload && length > 0 && !salvage {
+			return fmt.Errorf("%w\nIf it always ends there, its host may be unable to read a part of the disk, and --salvage saves the rest", err)
+		}
 		if err != nil || args[1] == "-" {
 			return err
 		}
 		return s.Print(map[string]any{"file": args[1], "bytes": length}, func(t Table) {
-			t.Line("wrote %s, %s", args[1], units.BytesSize(float64(length)))
+			t.Line("wrote %s, %s%s", args[1], units.BytesSize(float64(length)), caveat)
 		})
 	})
 	cmd.Flags().BoolVar(&kept, "kept", false, "in place of a VM, give the id of a kept disk (operators only)")
+	cmd.Flags().BoolVar(&salvage, "salvage", false, "write zeros for the blocks that the host cannot read, and do not fail")
 	return cmd
 }
 

@@ -57,6 +57,19 @@ func TestAnExportAsksForNoOlderCopyThanTheLogKnows(t *testing.T) {
 	}
 }
 
+func TestOnlyASalvageAsksTheHostToPassOverDamage(t *testing.T) {
+	_, acme, host := withStoppedGuest(t)
+	host.HandleFunc(bulk.ExportPath, func(w http.ResponseWriter, r *http.Request) {
+		var request bulk.DiskRequest
+		_ = json.Unmarshal([]byte(r.URL.Query().Get(bulk.RequestParameter)), &request)
+		_ = json.NewEncoder(w).Encode(request.Salvage)
+	})
+	var asked strings.Builder
+	if plain, salvage := acme.ExportDisk(t.Context(), "db", &asked), acme.SalvageDisk(t.Context(), "db", &asked); asked.String() != "false\ntrue\n" {
+		t.Errorf("the host was asked %q: %v, %v", asked.String(), plain, salvage)
+	}
+}
+
 type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
