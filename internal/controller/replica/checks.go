@@ -123,9 +123,9 @@ func (r *Replica) Diverge(why string) *Divergence {
 	return r.Diverged()
 }
 
-// tellAdvanced follows each command.
+// tellAdvanced follows each command. The state that is shown cannot judge an advance from beyond a restore, which earlier changes wait for too.
 func (r *Replica) tellAdvanced(c *apply.Command, result *model.Result) {
-	if r.cfg.Advanced == nil || c.Rollout == nil {
+	if r.cfg.Advanced == nil || c.Rollout == nil || r.State().Ledger().RestoredAt() != r.state.Ledger().RestoredAt() {
 		return
 	}
 	marks := result.Outcome.Enforced // in the order of the advances

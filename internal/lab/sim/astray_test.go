@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 func TestAControllerThatMisreadsHaltsAlone(t *testing.T) {
@@ -44,5 +45,21 @@ func TestARestoreIsNeverMisread(t *testing.T) {
 		if w.outcome.Paths["misread"] {
 			w.fail(TrueResults, "a controller has misread the restore")
 		}
+	})
+}
+
+// The follower still shows the state from before the restore as it applies the advances that come after it.
+func TestNoAdvanceIsJudgedByAStateFromBeforeARestore(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.snapshotEvery = 0 }, func(w *world) {
+		h, behind := w.ordinary(), w.follower()
+		w.cutOff(record.Partition, 2*time.Second, w.machineNodes(), h)
+		w.cutOff(record.Partition, 2*time.Second, w.controllerNodes(nil), h)
+		w.barrier()
+		w.pass(100 * time.Millisecond)
+		end, heal := w.control("controller-cut", behind), w.net.sever([]*node{behind.node}, w.controllerNodes(behind))
+		w.restore(nil)
+		w.await(4*timing.Lease, "the restore to be enforced", func() bool { return w.outcome.Paths[Resumed] && w.truth.Settled(w.tenants[0].id) })
+		w.lasting(0, heal, end)
+		w.pass(timing.Lease)
 	})
 }
