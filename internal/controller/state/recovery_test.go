@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -231,5 +232,62 @@ func TestNoDiskIsGivenUpForASnapshotThatHasBeenPrunedSinceTheBackup(t *testing.T
 		f.lose(f.hostIDs[0])
 		from, obstacle := f.RecoveryOf(f.vm("db"))
 		equal(t, fmt.Sprint("whether it is refused after ", age, ": ", obstacle), from == nil, refused)
+	}
+}
+
+func TestARecoveryLeavesAVMThatWasInRescueStopped(t *testing.T) {
+	for _, ask := range []func(*fixture) apply.Command{
+		func(f *fixture) apply.Command { return f.edits(recoverVM("db")) },
+		func(f *fixture) apply.Command { return drainFromSnapshots(f.hostIDs[0]) },
+	} {
+		f := snapshotFixture(t)
+		f.takeSnapshot("a")
+		f.change(change.Edit{RescueVM: &change.RescueVM{VM: model.VMRef{Name: "db"}, Image: f.vm("db").Image}})
+		f.lose(f.hostIDs[0])
+		f.must(ask(f))
+		equal(t, "its spec", fmt.Sprint(f.spec("db").Stopped, f.spec("db").MakesDisk, f.madeOf("db")), fmt.Sprint(true, true, "a"))
+	}
+}
+
+func TestARepeatedRecoverySaysWhatTheVMWentBackTo(t *testing.T) {
+	f := snapshotFixture(t)
+	from := f.takeSnapshot("a")
+	f.lose(f.hostIDs[0])
+	f.change(recoverVM("db"))
+	f.claim("db")
+	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 1, SizeMiB: imageMiB})
+	repeat := f.change(recoverVM("db")).Version
+	equal(t, "a repeat before the boot", f.outcome(repeat), "open")
+	f.report(f.vm("db"), vm.Running, "")
+	f.refused(f.edits(recoverVM("db")), model.CodeConflict, fmt.Sprint("went back to ", f.Calendar().Date(from.Created), ", from snapshot ", from.ID))
+}
+
+func TestARecoveryTriesASnapshotThatOnlyCouldNotBeRead(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("old")
+	f.takeSnapshot("new")
+	f.change(createFrom("trial", "new"))
+	f.claim("trial")
+	f.reportSigns(f.vm("trial"), vm.Failed, vm.SnapshotUnread)
+	equal(t, "the operator is told", len(f.NewlyDamaged(5)), 1)
+	f.lose(f.hostIDs[0])
+	f.change(recoverVM("db"))
+	equal(t, "what it is made of", f.madeOf("db"), "new")
+}
+
+func TestTheUpgradeFindsTheSnapshotsThatAnAcceptedRepositoryMayLack(t *testing.T) {
+	f := &fixture{Live: New(), t: t}
+	f.operator = f.must(apply.Command{Genesis: &apply.Genesis{Epoch: 7, Revision: revision.Release060}}).Token
+	f.tenant = f.newTenant("acme")
+	problems := []string{"", apply.MaybeDamaged, apply.MaybeLost}
+	f.txn.Begin()
+	for i, problem := range problems {
+		key := id.Snapshot(i + 1)
+		s := &model.DiskSnapshot{ID: key, Series: key, Tenant: f.tenant, Name: key.String(), State: model.SnapshotReady, Problem: problem}
+		f.txn.StoreSnapshot(model.Diff[model.DiskSnapshot]{After: s})
+	}
+	f.must(apply.Command{Revision: revision.Current})
+	for i, problem := range problems {
+		equal(t, "whether one may be lost that has the problem: "+problem, f.FindSnapshot(id.Snapshot(i+1)).MaybeLost, problem == apply.MaybeLost)
 	}
 }

@@ -184,9 +184,17 @@ func TestATokenThatMayNotDeleteSnapshotsCannotHaveAScheduleDoSo(t *testing.T) {
 	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
 	f.refused(deployer(every("db", 60)), model.CodeForbidden, "allows snapshot")
 	f.refused(deployer(every("db", 3601)), model.CodeForbidden, "allows snapshot") // A new interval has its own times.
-	for _, harmless := range []change.Edit{hourly("db", 3), hourly("db", 30), protect("db", true), every("db", 0)} {
+	for _, harmless := range []change.Edit{hourly("db", 3), hourly("db", 30), protect("db", true)} {
 		f.must(deployer(harmless))
 	}
+	both := deployer(every("db", 0))
+	both.Change.Edits = append(both.Change.Edits, hourly("db", 1))
+	f.refused(both, model.CodeForbidden, "allows snapshot")
+	had := f.saved("db")
+	f.must(deployer(every("db", 0)))
+	f.must(deployer(hourly("db", 2)))
+	had = append(had, f.save("db"), f.save("db"))
+	equal(t, "what a new schedule leaves", fmt.Sprint(f.saved("db")), fmt.Sprint(had))
 	f.refused(deployer(hourly("db", 1)), model.CodeForbidden, "allows snapshot")
 	f.must(keeper(hourly("db", 1)))
 }
@@ -269,6 +277,14 @@ func TestAScheduleThatBeginsAgainLeavesTheEarlierOnesSnapshots(t *testing.T) {
 	f.save("db")
 	last := f.save("db")
 	equal(t, "what is kept", fmt.Sprint(f.saved("db")), fmt.Sprint(append(earlier, last)))
+}
+
+func TestAScheduleThatEndsAndBeginsInOneChangeKeepsAsMany(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 100))
+	f.restoreAndSettle()
+	f.change(every("db", 0), every("db", 7200))
+	equal(t, "how many it keeps, and whether its pruning is still paused", fmt.Sprint(f.vm("db").Safeguards.Keep, f.vm("db").KeepDoubted), "100 true")
 }
 
 func TestAnOperatorsQuarantineHoldsPruningAndAFullQuotaDoesNotOutlastIt(t *testing.T) {

@@ -6,8 +6,8 @@ Found by a model tester of release 0.6.0, on the real programs.
 
 **Cause.** The end forgot `keep`, and the new schedule took every scheduled snapshot for its own.
 
-**Fix.** `Schedule.Began` is the version that began it, and it prunes nothing earlier. A schedule of 0.6.0 has zero there, and goes on as it did.
+**Fix.** `Schedule.Began` is the version that began it, and it prunes nothing earlier. A schedule of 0.6.0 has zero there, and goes on as it did. One that ends and begins again within one change never ends, and keeps its `keep`; that pair also got a limited token past its check.
 
-**Tests.** `TestAScheduleThatBeginsAgainLeavesTheEarlierOnesSnapshots`, `TestSchedulesKeepTheirPromisesBesideObstacles`.
+**Tests.** `TestAScheduleThatBeginsAgainLeavesTheEarlierOnesSnapshots`, `TestAScheduleThatEndsAndBeginsInOneChangeKeepsAsMany`, `TestSchedulesKeepTheirPromisesBesideObstacles`.
 
 **Cost.** The earlier snapshots stay, and count for the quota, until their owner deletes them.

@@ -113,7 +113,7 @@ func (w *write) run(c *Command) *model.Error {
 		w.beginChores()
 		return nil
 	case c.RunSchedules != nil:
-		w.runSchedules(c.RunSchedules)
+		w.runSchedules()
 		return nil
 	case c.Note != nil:
 		w.note(c.Note)

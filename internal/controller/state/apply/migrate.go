@@ -37,7 +37,19 @@ func (w *write) raiseTo060() {
 // raiseTo070 has the steps for a state of 0.6 or earlier.
 func (w *write) raiseTo070() {
 	w.markShutOut()
+	w.markMaybeLost()
 	w.refuseSourcelessDisks()
+}
+
+// markMaybeLost finds the snapshots whose doubt only their text told.
+func (w *write) markMaybeLost() {
+	for _, s := range w.AllSnapshots() {
+		if s.Problem == MaybeLost {
+			doubted := *s
+			doubted.MaybeLost = true
+			w.putSnapshot(&doubted)
+		}
+	}
 }
 
 // refuseSourcelessDisks is for the unmade disks that a reset together with a move has tied to a deleted snapshot. They hold nothing.

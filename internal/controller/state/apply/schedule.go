@@ -23,7 +23,7 @@ const (
 	firstBoot = 10 * time.Minute
 )
 
-func (w *write) runSchedules(*RunSchedules) {
+func (w *write) runSchedules() {
 	turns := w.SchedulesToRun(w.at, SchedulesAtOnce)
 	unrecovered := w.recoverOverdue(turns)
 	for _, turn := range turns {

@@ -45,7 +45,8 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 	if err := p.check(); err != nil || p == nil {
 		return err
 	}
-	g := v.Safeguards
+	// A schedule that ends and begins again within one change never ends, so its stored settings count.
+	g, stored := v.Safeguards, cmp.Or(ed.base.FindVM(v.ID), &store.NoVM)
 	if p.SnapshotEvery != nil {
 		g.SnapshotEvery = model.Seconds(*p.SnapshotEvery)
 	}
@@ -62,9 +63,10 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 	case p.Keep != nil:
 		g.Keep = uint8(*p.Keep)
 	default:
-		g.Keep = cmp.Or(g.Keep, model.DefaultKeep)
+		g.Keep = cmp.Or(g.Keep, stored.Safeguards.Keep, model.DefaultKeep)
 	}
-	prunesAgain, recoversAgain := v.KeepDoubted && p.Keep != nil, v.RecoveryDoubted && p.RecoverAfter != nil
+	keepDoubted := v.KeepDoubted || stored.KeepDoubted && v.Safeguards.SnapshotEvery == 0
+	prunesAgain, recoversAgain := keepDoubted && p.Keep != nil, v.RecoveryDoubted && p.RecoverAfter != nil
 	if g.SnapshotEvery != 0 && (g != v.Safeguards || prunesAgain || recoversAgain) {
 		if err := ed.checkMaySchedule(v, g, prunesAgain); err != nil {
 			return err
@@ -77,7 +79,7 @@ func (ed *Editor) safeguard(v *model.VM, p *SafeguardsPatch) *model.Error {
 		return store.InTransfer(v)
 	}
 	v.Safeguards = g
-	v.KeepDoubted, v.RecoveryDoubted = v.KeepDoubted && !prunesAgain && g.Keep != 0, v.RecoveryDoubted && !recoversAgain
+	v.KeepDoubted, v.RecoveryDoubted = keepDoubted && !prunesAgain && g.Keep != 0, v.RecoveryDoubted && !recoversAgain
 	if p.Life != nil {
 		if err := ed.setLife(v, *p.Life); err != nil {
 			return err
@@ -97,10 +99,10 @@ func (ed *Editor) checkMaySchedule(v *model.VM, g model.Safeguards, prunesAgain 
 }
 
 // checkMayPrune keeps a token that may not delete a VM's snapshots from having a schedule delete them any sooner.
-// Even a longer interval does, since it begins with a snapshot and has its own times.
+// Even a longer interval does, since it has its own times. A new schedule deletes no earlier one's.
 func (ed *Editor) checkMayPrune(v *model.VM, g model.Safeguards, prunesAgain bool) *model.Error {
-	was := v.Safeguards
-	sooner := prunesAgain || g.SnapshotEvery != was.SnapshotEvery || g.Keep < was.Keep
+	was := cmp.Or(ed.base.FindVM(v.ID), &store.NoVM).Safeguards
+	sooner := was.SnapshotEvery != 0 && (prunesAgain || g.SnapshotEvery != was.SnapshotEvery || g.Keep < was.Keep)
 	err := ed.scope.CheckTask(model.TaskSnapshot)
 	if err == nil || !sooner || !slices.ContainsFunc(ed.snapshotsOf(v), func(s *model.DiskSnapshot) bool { return s.Scheduled }) {
 		return nil

@@ -64,8 +64,10 @@ type DiskSnapshot struct {
 // IsSound reports whether it is whole, as far as anyone knows.
 func (s *DiskSnapshot) IsSound() bool { return s.State == SnapshotReady && s.Problem == "" }
 
-// IsUsable is IsSound, but for doubts.
-func (s *DiskSnapshot) IsUsable() bool { return s.State == SnapshotReady && s.Damaged == 0 }
+// IsUsable is IsSound, but for doubts. That a part could not be read is only a doubt, since the repository may have been busy.
+func (s *DiskSnapshot) IsUsable() bool {
+	return s.State == SnapshotReady && (s.Damaged == 0 || s.Signs == vm.SnapshotUnread)
+}
 
 // Ref is for one that has been ready.
 func (s *DiskSnapshot) Ref() vm.SnapshotRef {

@@ -48,7 +48,7 @@ func RunWithHardRecoveries(seed uint64, trace func(string)) Outcome {
 	w.nameRepository()
 	w.create(w.tenants[0], w.hosts[0].id)
 	w.settle()
-	target := w.vms()[0].ID
+	target, inRescue := w.vms()[0].ID, false
 	w.safeguard(w.log.FindVM(target), change.SafeguardsPatch{SnapshotEvery: new(int(snapshotInterval / time.Second))})
 	w.passIntervals(1)
 	switch v := w.log.FindVM(target); seed % 4 {
@@ -69,6 +69,8 @@ func RunWithHardRecoveries(seed uint64, trace func(string)) Outcome {
 		}
 		w.apply(apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/snapshots"}, Accept: true}})
 		w.rest(quietRounds)
+	case 2:
+		inRescue = w.edit(v, "rescue", change.Edit{RescueVM: &change.RescueVM{VM: model.VMRef{ID: v.ID}, Image: "image"}})
 	case 3:
 		w.guestOf(v).life.deaf = true
 	}
@@ -84,7 +86,7 @@ func RunWithHardRecoveries(seed uint64, trace func(string)) Outcome {
 			w.saw("a recovery is refused")
 			break
 		}
-		if !w.guestOf(now).isUp() {
+		if w.guestOf(now).isUp() == inRescue {
 			w.fail(RecoveryBoots, "%+v has the disk %+v", now, w.log.Disk(now.Disk))
 		}
 		h.cut = false

@@ -81,7 +81,7 @@ func TestRecoveriesKeepTheirPromises(t *testing.T) {
 
 func TestNoRecoveryGivesADiskUpInVain(t *testing.T) {
 	playSeeds(t, RunWithHardRecoveries, *seeds/4, []string{
-		"an empty host is off", "the repository is lost", "set aside: the button is ignored", "a recovery is refused", "a VM recovers by itself", "done: recover",
+		"an empty host is off", "the repository is lost", "asked: rescue", "set aside: the button is ignored", "a recovery is refused", "a VM recovers by itself", "done: recover",
 	})
 }
 
