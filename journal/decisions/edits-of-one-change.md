@@ -24,7 +24,7 @@ The guard is off in a test's program. To turn it on only in the daemon would hav
 
 Edits count the work that grows with stored objects: rules searched or moved, VMs swept, released addresses and snapshots read. The count is checked before each edit, so no single edit is refused. The limit, 2,500,000, lets 5,000 edits each find a rule by its id in a full group of the default quota. A step takes about 12 ns.
 
-In `BenchmarkRepeatedEdits`, 27 shapes of change on a tenant at its default quotas, on four shared cores, no shape takes over about 70 ms to plan or 35 ms to weigh.
+`BenchmarkRepeatedEdits` has 34 shapes of change on a tenant at its default quotas, and `BenchmarkEditsOfManyGuests` seven on 5,000 guests. In single runs on four shared cores, none took over 16 ms to weigh. The dearest to apply were 5,000 recoveries (191 ms), 5,000 moves (177 ms), resets (109 ms) and deletions (100 ms), all linear in the VMs. The recoveries took 462 ms, over half of it to copy the trail's entry once for each VM, which is now done once.
 
 ## Tests
 

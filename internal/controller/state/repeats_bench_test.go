@@ -1,15 +1,21 @@
 package state
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/domain"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func times[T any](n int, item func(i int) T) (items []T) {
@@ -47,17 +53,15 @@ func newFullTenant(b testing.TB) *fixture {
 		do(createVMs(fmt.Sprint("v", n), 1000))
 	}
 	do(createVM("member", times(10, func(g int) string { return fmt.Sprint("wide", g) })...))
+	f.clear(f.tenant)
 	return f
 }
 
-// BenchmarkRepeatedEdits weighs and plans changes of the most edits, each of which names the largest object of its kind.
+// BenchmarkRepeatedEdits weighs and applies changes of the most edits, each of which names the largest object of its kind.
 func BenchmarkRepeatedEdits(b *testing.B) {
 	f := newFullTenant(b)
 	wide, member, last := named("wide0"), &model.VMRef{Name: "member"}, f.Group(f.tenant, named("wide0"))
-	lastRule := toName(1, "n199.example")
-	for _, r := range last.Rules {
-		lastRule = toName(1, f.PeerName(f.tenant, r.Peer)[min(4, len(f.PeerName(f.tenant, r.Peer))):])
-	}
+	saved, lastRule := snapshot(b, f.Live), toName(1, strings.TrimPrefix(f.PeerName(f.tenant, last.Rules[len(last.Rules)-1].Peer), domain.Mark))
 	ranged, highest := prefix("10.8.0.0/16"), last.Rules[0]
 	highest.Lo, highest.Hi = 3998, 3998
 	repeat := func(edits ...change.Edit) []change.Edit { return slices.Repeat(edits, model.MaxEdits/len(edits)) }
@@ -72,6 +76,21 @@ func BenchmarkRepeatedEdits(b *testing.B) {
 		{"put new lists", each(func(i int) change.Edit { return putList(fmt.Sprint("new", i), "192.0.2.0/24") })},
 		{"put and delete new lists", each(func(i int) change.Edit {
 			return []change.Edit{putList(fmt.Sprint("new", i/2), "192.0.2.0/24"), deleteList(fmt.Sprint("new", i/2))}[i%2]
+		})},
+		{"swap a list", []change.Edit{{PutList: &change.PutList{Name: "long", Entries: policy.NetworksOf(times(49_000, func(i int) policy.Prefix { return lonelyAddr(100_000 + i) })...)}}}},
+		{"swap all lists", append(times(99, func(i int) change.Edit {
+			return change.Edit{PutList: &change.PutList{Name: fmt.Sprint("l", i), Entries: policy.NetworksOf(times(500, func(n int) policy.Prefix { return lonelyAddr(100*n + i) })...)}}
+		}), putList("long"))},
+		{"swap all names", times(10, func(g int) change.Edit {
+			return change.Edit{SetRules: &change.SetRules{Group: named(fmt.Sprint("wide", g)), Rules: times(200, func(i int) model.RuleSpec { return toName(1, fmt.Sprintf("x%d.example", 200*g+i)) })}}
+		})},
+		{"name a name", each(func(i int) change.Edit {
+			return addRule(fmt.Sprint("g", i), toName(1, fmt.Sprint("n", i%2000, ".example")))
+		})},
+		{"widen a range", []change.Edit{{RemoveRange: &ranged}, {AddRange: new(prefix("10.8.0.0/15"))}}},
+		{"create VMs in a range", []change.Edit{createVMs("more", model.MaxVMsPerChange)}},
+		{"rename VMs", each(func(i int) change.Edit {
+			return change.Edit{UpdateVM: &change.UpdateVM{VM: model.VMRef{Name: fmt.Sprint("v", i/1000, "-", 1+i%1000)}, Name: new(fmt.Sprint("a.b", i))}}
 		})},
 		{"name a list", each(func(i int) change.Edit { return addRule(fmt.Sprint("g", i), tcp(2, "@long")) })},
 		{"add new names", each(func(i int) change.Edit { return addRule(fmt.Sprint("g", i), toName(1, fmt.Sprint("x", i, ".example"))) })},
@@ -105,20 +124,85 @@ func BenchmarkRepeatedEdits(b *testing.B) {
 		{"quarantine the tenant", repeat(change.Edit{Cut: &change.Cut{}}, change.Edit{Lift: &change.Lift{}})},
 		{"suspend and resume", repeat(change.Edit{SuspendTenant: &change.SuspendTenant{}}, change.Edit{ResumeTenant: &change.ResumeTenant{}})},
 	} {
-		c := apply.Command{Actor: f.operator, At: f.now, Change: &change.Change{Tenant: f.tenant, Edits: shape.edits}}
-		b.Run(shape.name+"/weigh", func(b *testing.B) {
-			for b.Loop() {
-				b.ReportMetric(float64(c.Impact(f.View).Edits), "edits")
-			}
-		})
-		b.Run(shape.name+"/plan", func(b *testing.B) {
-			var refusal *model.Error
-			for b.Loop() {
-				_, refusal = c.DryRun(f.View)
-			}
-			if refusal != nil {
-				b.Logf("refused at edit %d: %.70s", refusal.Edit, refusal.Message)
-			}
-		})
+		f.timeChange(b, shape.name, saved, shape.edits)
 	}
+}
+
+// timeChange weighs a change, and applies it to a copy of the state that was saved.
+func (f *fixture) timeChange(b *testing.B, name string, saved []byte, edits []change.Edit) {
+	c := apply.Command{Actor: f.operator, At: f.now, Change: &change.Change{Tenant: f.tenant, Edits: edits}}
+	b.Run(name+"/weigh", func(b *testing.B) {
+		for b.Loop() {
+			b.ReportMetric(float64(c.Impact(f.View).Edits), "edits")
+		}
+	})
+	b.Run(name+"/apply", func(b *testing.B) {
+		var refusal *model.Error
+		for b.Loop() {
+			b.StopTimer()
+			s := must(Load(bytes.NewReader(saved)))
+			b.StartTimer()
+			refusal = s.Apply(&c).Err
+		}
+		if refusal != nil {
+			b.Logf("refused at edit %d: %.70s", refusal.Edit, refusal.Message)
+		}
+	})
+
+}
+
+// BenchmarkEditsOfManyGuests has changes of the most edits, each of another guest that has a disk and a snapshot.
+func BenchmarkEditsOfManyGuests(b *testing.B) {
+	f := newFixture(b, 0, "10.0.0.0/16")
+	do := func(c apply.Command) {
+		c.Actor, c.At = f.operator, f.now
+		equal(b, "a refusal", f.Apply(&c).Err, nil)
+	}
+	quotas := model.DefaultQuotas()
+	quotas.Snapshots = new(2 * model.MaxEdits)
+	do(apply.Command{SetQuotas: &apply.SetQuotas{Tenant: f.tenant, Quotas: quotas}})
+	do(apply.Command{AddImage: new(debian)})
+	for range 100 {
+		f.join(f.enrol(model.Size{CPUs: 1000, MemoryMiB: 1 << 20}))
+	}
+	for _, h := range f.hostIDs {
+		f.noteStore(h, vm.StoreStatus{ID: id.Store(h), Generation: 1, HoldsMiB: 1 << 30})
+	}
+	do(apply.Command{SetRepository: &apply.SetRepository{Location: bucket}})
+	for _, h := range append([]id.Host{f.Repository().Marker}, f.hostIDs...) {
+		f.noteStore(h, vm.StoreStatus{ID: id.Store(h), Generation: 1, HoldsMiB: 1 << 30, Repository: vm.RepositoryStatus{Version: f.Repository().Version}})
+	}
+	each := func(edit func(v model.VMRef) change.Edit) apply.Command {
+		return f.edits(times(model.MaxEdits, func(i int) change.Edit { return edit(model.VMRef{Name: fmt.Sprint("v", i)}) })...)
+	}
+	for i := range model.MaxEdits {
+		create := createGuest(fmt.Sprint("v", i))
+		create.CreateVM.Host = f.hostIDs[i%25]
+		do(f.edits(create))
+	}
+	work := (&randomCommands{fixture: f}).work
+	work(3)
+	for v := range f.Freeze().AllVMs() {
+		do(apply.Command{CreateSnapshot: &apply.CreateSnapshot{Tenant: f.tenant, VM: model.VMRef{ID: v.ID}, Name: v.Name}})
+		taken := f.Capturing(v.ID)
+		do(apply.Command{SnapshotReports: []model.SnapshotReport{{Host: v.Host, Status: vm.SnapshotStatus{SnapshotJob: taken.Job(), Stored: vm.Stored{Bytes: 1 << 20}}}}})
+	}
+	measure := func(name string, edit func(v model.VMRef) change.Edit) {
+		f.timeChange(b, name, snapshot(b, f.Live), each(edit).Change.Edits)
+	}
+	measure("schedule", func(v model.VMRef) change.Edit { return hourly(v.Name, 3) })
+	measure("protect", func(v model.VMRef) change.Edit { return protect(v.Name, true) })
+	measure("rescue", func(v model.VMRef) change.Edit {
+		return change.Edit{RescueVM: &change.RescueVM{VM: v, Image: "debian"}}
+	})
+	measure("move", func(v model.VMRef) change.Edit { return moveTo(v.Name, 0) })
+	measure("delete", func(v model.VMRef) change.Edit { return deleteVM(v.Name) })
+	do(each(func(v model.VMRef) change.Edit { return change.Edit{StopVM: &v} }))
+	work(1)
+	measure("reset", func(v model.VMRef) change.Edit { return change.Edit{ResetDisk: &v} })
+	for _, h := range f.hostIDs[:25] {
+		lost := []rollout.SessionRef{{Host: h, Session: f.Ledger().Host(h).Latest}}
+		do(apply.Command{Rollout: &rollout.Command{Fences: lost, Losses: lost}})
+	}
+	measure("recover", func(v model.VMRef) change.Edit { return recoverVM(v.Name) })
 }

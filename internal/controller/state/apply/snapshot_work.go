@@ -3,6 +3,7 @@ package apply
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -214,10 +215,21 @@ func (w *write) reportSnapshots(reports []model.SnapshotReport) {
 
 // tellTidings is among the last steps of every command. A tenant's trail ends with its deletion, so later news is the operator's.
 func (w *write) tellTidings() {
+	if len(w.toTell) == 0 {
+		return
+	}
+	var trails []id.Tenant
+	words, concerns := map[id.Tenant][]string{}, map[id.Tenant][]id.VM{}
 	for _, t := range w.toTell {
 		if w.TenantEntry(t.tenant) == nil {
 			t.tenant = id.Fleet
 		}
-		w.tell(t.tenant, t.what, t.vm)
+		if words[t.tenant] == nil {
+			trails = append(trails, t.tenant)
+		}
+		words[t.tenant], concerns[t.tenant] = append(words[t.tenant], t.what), append(concerns[t.tenant], t.vm)
+	}
+	for _, t := range trails { // Once for each, since that copies all that its entry says.
+		w.tell(t, strings.Join(words[t], "; "), concerns[t]...)
 	}
 }

@@ -208,6 +208,9 @@ func (w *world) apply(c apply.Command) model.Result {
 	}
 	defer w.followSwitches()
 	result := w.log.Apply(decoded)
+	if result.Panic != "" {
+		panic(result.Panic)
+	}
 	w.amend(&result)
 	if before != nil {
 		w.checkProtected(before)
