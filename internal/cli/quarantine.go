@@ -29,7 +29,8 @@ func (s *Session) useTenantOrOwner(ref string) error {
 	s.Tenant = s.Client.Tenant(client.TenantID(ref))
 	named, err := s.Tenant.Get(s.Context())
 	if client.CodeOf(err) == client.CodeNotFound {
-		return s.useOwnerOf([]string{ref})
+		_, err := s.useOwnerOf([]string{ref})
+		return err
 	}
 	if err != nil || !isAddress(ref) {
 		return err
@@ -88,35 +89,45 @@ func quarantineCommands(use, what string, find func(*Session, []string) ([]clien
 }
 
 // vmTargets lets an operator who knows only addresses leave the tenant out.
-func vmTargets(s *Session, args []string) ([]client.QuarantineTarget, error) {
-	targets := make([]client.QuarantineTarget, len(args))
-	for i, arg := range args {
-		targets[i].VM = client.VMID(arg)
+func vmTargets(s *Session, args []string) (targets []client.QuarantineTarget, err error) {
+	var owners map[string]*client.AddressOwner
+	if tenantFlag(s.Command) == "" {
+		if owners, err = s.useOwnerOf(args); err != nil {
+			return nil, err
+		}
 	}
-	if tenantFlag(s.Command) != "" {
-		return targets, nil
+	for _, arg := range args {
+		target := client.QuarantineTarget{VM: client.VMID(arg)}
+		// Only the id travels on, since within its tenant the address may mean another VM too.
+		if owner := owners[arg]; owner != nil {
+			if target.VM = owner.VM; target.VM == "" {
+				return nil, fmt.Errorf("%s is attached to no VM: name the VM, or quarantine its tenant", owner.Address)
+			}
+		}
+		targets = append(targets, target)
 	}
-	return targets, s.useOwnerOf(args)
+	return targets, nil
 }
 
 // useOwnerOf turns the session to the tenant that has those arguments that are addresses, and says whose they are.
-func (s *Session) useOwnerOf(args []string) error {
+func (s *Session) useOwnerOf(args []string) (map[string]*client.AddressOwner, error) {
 	addresses := slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return !isAddress(arg) })
 	owners, err := readEach(s.Context(), addresses, s.Client.AddressOwner)
 	if client.CodeOf(err) == client.CodeForbidden {
-		return nil // a tenant's token looks only in its own tenant
+		return nil, nil // a tenant's token looks only in its own tenant
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	for _, owner := range owners {
+	byArgument := map[string]*client.AddressOwner{}
+	for i, owner := range owners {
 		if first := owners[0]; owner.Tenant != first.Tenant {
-			return fmt.Errorf("%s is tenant %s's and %s is tenant %s's: a change is to one tenant, so give each its own command",
+			return nil, fmt.Errorf("%s is tenant %s's and %s is tenant %s's: a change is to one tenant, so give each its own command",
 				first.Address, first.TenantName, owner.Address, owner.TenantName)
 		}
 		fmt.Fprintf(s.ErrOrStderr(), "%s is tenant %s's, on %s\n", owner.Address, owner.TenantName, cmp.Or(owner.VMName, "no VM"))
-		s.Tenant = s.Client.Tenant(owner.Tenant)
+		s.Tenant, byArgument[addresses[i]] = s.Client.Tenant(owner.Tenant), owner
 	}
-	return nil
+	return byArgument, nil
 }
 
 // readEach makes a read for each key, several at a time, and gives the answers in order.

@@ -93,3 +93,25 @@ func TestASuspendedTenantReadsButDoesNotWrite(t *testing.T) {
 	tenant.sees("tenant quarantine acme", "enforced")
 	operator.fails("tenant resume acme", "not suspended, but in quarantine")
 }
+
+func TestAnAddressThatTwoVMsHaveNeverCutsOffTheWrongOne(t *testing.T) {
+	_, operator, acme := setUp(t)
+	operator.sees("pool add 10.9.0.8/31 --floating", "enforced")
+	operator.sees("tenant create rival", "rival")
+	for _, tenant := range []string{"acme", "rival"} {
+		operator.sees("range add 10.9.0.0/24 -t "+tenant, "enforced")
+		operator.sees("vm create db --address 10.9.0.8 -t "+tenant, "enforced")
+	}
+	acme.sees("vm create web", "enforced")
+	acme.sees("floating take web", `^10.9.0.8\n`)
+	operator.sees("search 10.9.0.8", `(?s)db.*acme.*web.*acme.*db.*rival`)
+
+	acme.fails("vm quarantine 10.9.0.8", "can mean VM db, .* or VM web")
+	operator.sees("vm quarantine 10.9.0.8", "enforced")
+	acme.sees("vm list", `db +\S+ +running +.*web +\S+ +running,quarantined`)
+	operator.sees("vm unquarantine 10.9.0.8", "enforced")
+
+	acme.sees("floating detach 10.9.0.8", "enforced")
+	operator.fails("vm quarantine 10.9.0.8", "attached to no VM")
+	acme.sees("search 10.9.0.8", `(?s)db.*floating`)
+}

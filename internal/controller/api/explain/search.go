@@ -3,6 +3,7 @@ package explain
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -26,6 +27,7 @@ func (s routes) searchRoutes() {
 type search struct {
 	text        string
 	addr        policy.Addr
+	poolOwner   id.Tenant    // has it from a pool
 	exact, more []client.Hit // each stops at one over maxHits
 }
 
@@ -63,9 +65,9 @@ func (s routes) search(ctx context.Context, in *struct {
 		q.inTenant(st, t)
 		return nil
 	})
-	for cursor, left := "", !scoped && q.addr == 0; left && err == nil; left = cursor != "" && len(q.exact) <= maxHits {
+	for cursor, left := "", !scoped; left && err == nil; left = cursor != "" && len(q.exact) <= maxHits {
 		err = c.InTurn(ctx, s.Reads, func() error {
-			tenants := found.TenantsNaming(q.text, cursor, client.MaxPage)
+			tenants := q.candidates(found, cursor)
 			for _, t := range tenants.Items {
 				q.inTenant(found, t)
 			}
@@ -75,6 +77,16 @@ func (s routes) search(ctx context.Context, in *struct {
 	}
 	hits := append(append([]client.Hit{}, q.exact...), q.more...)
 	return &frame.Reply[client.Found]{Body: client.Found{Items: hits[:min(len(hits), maxHits)], More: len(hits) > maxHits}}, err
+}
+
+// candidates is a page of the further tenants to look in. Any number of them can have an address in their ranges.
+func (q *search) candidates(st *store.View, cursor string) model.Page[model.Tenant] {
+	if q.addr == 0 {
+		return st.TenantsNaming(q.text, cursor, client.MaxPage)
+	}
+	page := st.Tenants(cursor, client.MaxPage)
+	page.Items = slices.DeleteFunc(page.Items, func(t model.Tenant) bool { return t.ID == q.poolOwner || st.RangedID(t.ID, q.addr) == 0 })
+	return page
 }
 
 func (q *search) inFleet(st *store.View) {
@@ -88,6 +100,7 @@ func (q *search) inFleet(st *store.View) {
 		if t, ok := st.Tenant(owner); ok {
 			q.inTenant(st, t)
 		}
+		q.poolOwner = owner
 	} // a tenant's or a host's name may look like an address
 	tenantHit := func(t model.Tenant) client.Hit {
 		return client.Hit{Kind: client.KindTenant, ID: t.ID.String(), Name: t.Name}
@@ -105,15 +118,18 @@ func (q *search) inFleet(st *store.View) {
 }
 
 func (q *search) inTenant(st *store.View, t model.Tenant) {
-	v := st.VM(t.ID, view.VMRef(q.text))
-	if holder := st.HolderIn(t.ID, q.addr); holder != nil {
-		v = holder
-	} else if f := st.FindFloating(q.addr); f != nil && f.Tenant == t.ID {
+	vmHit := func(v *model.VM) client.Hit {
+		return client.Hit{Kind: client.KindVM, ID: v.ID.String(), Name: v.Name, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: v.Addr.String()}
+	}
+	holders := st.HoldersIn(t.ID, q.addr)
+	for _, v := range holders {
+		q.exact = append(q.exact, vmHit(v))
+	}
+	if f := st.FindFloating(q.addr); f != nil && f.Tenant == t.ID && st.HolderID(t.ID, q.addr) == 0 {
 		q.exact = append(q.exact, client.Hit{Kind: client.KindFloating, ID: q.text, Name: q.text, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: q.text})
 	}
-	gather(q, v, v != nil, func(v *model.VM) client.Hit {
-		return client.Hit{Kind: client.KindVM, ID: v.ID.String(), Name: v.Name, Tenant: client.TenantID(t.ID.String()), TenantName: t.Name, Address: v.Addr.String()}
-	}, func(cursor string, limit int) model.Page[*model.VM] { return st.VMs(t.ID, cursor, limit, nil) })
+	v := st.VM(t.ID, view.VMRef(q.text))
+	gather(q, v, v != nil && holders == nil, vmHit, func(cursor string, limit int) model.Page[*model.VM] { return st.VMs(t.ID, cursor, limit, nil) })
 
 	g := st.Group(t.ID, view.GroupRef(q.text))
 	gather(q, g, g != nil, func(g *model.Group) client.Hit {

@@ -136,10 +136,14 @@ func (ed *Editor) editVMOrAddress(ref model.VMRef) (*model.VM, *model.Error) {
 	if a == 0 {
 		return ed.editVM(ref)
 	}
-	if v := ed.base.HolderIn(ed.Tenant.ID, a); v != nil {
-		return ed.editVM(model.VMRef{ID: v.ID})
+	switch holders := ed.base.HoldersIn(ed.Tenant.ID, a); len(holders) {
+	case 0:
+		return nil, model.Refuse(model.CodeNotFound, "vm", "no VM of tenant %s has the address %s", ed.Tenant.Name, a)
+	case 1:
+		return ed.editVM(model.VMRef{ID: holders[0].ID})
+	default:
+		return nil, model.Refuse(model.CodeConflict, "vm", "%s can mean VM %s, which has it in a range, or VM %s, which has it from a pool: give the VM's name or id", a, holders[0].Name, holders[1].Name)
 	}
-	return nil, model.Refuse(model.CodeNotFound, "vm", "no VM of tenant %s has the address %s", ed.Tenant.Name, a)
 }
 
 func lookUp[ID id.Group | id.VM](edited map[string]ID, stored store.Names[ID], name string) ID {

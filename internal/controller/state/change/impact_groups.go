@@ -67,7 +67,7 @@ func (s *scale) carriesGroupsOf(ref *model.VMRef) {
 	if ref == nil || s.state == nil {
 		return
 	}
-	for _, g := range cmp.Or(s.state.VM(s.change.Tenant, *ref), s.state.HolderIn(s.change.Tenant, model.ParseAddr(ref.Name))).GroupsOrNone() {
+	for _, g := range cmp.Or(s.state.VM(s.change.Tenant, *ref), cmp.Or(s.state.HoldersIn(s.change.Tenant, model.ParseAddr(ref.Name))...)).GroupsOrNone() {
 		s.carries(model.GroupRef{ID: g})
 	}
 }

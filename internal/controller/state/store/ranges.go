@@ -1,7 +1,7 @@
 package store
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -15,9 +15,14 @@ func (s *View) RangedID(owner id.Tenant, a policy.Addr) id.VM {
 	return numberIn[id.VM](s.ranged.Get(newKey().number(uint32(owner)).number(uint32(a))))
 }
 
-// HolderIn returns the VM that an address means to a tenant, as its own or else its floating one, or nil.
-func (s *View) HolderIn(owner id.Tenant, a policy.Addr) *model.VM {
-	return s.TenantOrNone(owner).VM(cmp.Or(s.RangedID(owner, a), s.HolderID(owner, a)))
+// HoldersIn returns the VMs that an address can mean to a tenant: the one that has it in a range, and then the one that has it from a pool, as its own or its floating one.
+func (s *View) HoldersIn(owner id.Tenant, a policy.Addr) (holders []*model.VM) {
+	for _, key := range slices.Compact([]id.VM{s.RangedID(owner, a), s.HolderID(owner, a)}) {
+		if key != 0 {
+			holders = append(holders, s.TenantOrNone(owner).VM(key))
+		}
+	}
+	return holders
 }
 
 // readdressOwn is readdress for the VM's own address.

@@ -20,8 +20,10 @@ func (s *View) VM(owner id.Tenant, ref model.VMRef) *model.VM {
 
 // VMAt returns the tenant's VM that has the address, or nil.
 func (s *View) VMAt(owner id.Tenant, addr policy.Addr) *model.VM {
-	if v := s.HolderIn(owner, addr); v != nil && v.Addr == addr {
-		return v
+	for _, v := range s.HoldersIn(owner, addr) {
+		if v.Addr == addr {
+			return v
+		}
 	}
 	return nil
 }
