@@ -203,20 +203,17 @@ func TestACarelessClientStopsNoController(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(excesses())) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// The careless clients and the hosts may share the controller's cores, so this is well over what the bench allows.
-			if _, slowest := beside(t, binary, name); slowest > 2*time.Second {
-				t.Errorf("the other tenant's revocation took %v", slowest)
-			}
+			beside(t, binary, name)
 		})
 	}
 }
 
-// Seven excesses at once are held to the memory of each alone, and cost the other tenant no refusal.
+// Seven excesses at once are held to the limits of each alone.
 // The known issue is that they slow it by over half, which a calm run on a busy machine can hide.
 func TestKnownAFloodThatFillsAControllersCoresMakesARevocationLate(t *testing.T) {
 	binary := buildForExcess(t)
-	calm, _ := beside(t, binary, "nothing")
-	flooded, _ := beside(t, binary, "stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers")
+	calm := beside(t, binary, "nothing")
+	flooded := beside(t, binary, "stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers")
 	known.Race(t, flooded > calm*3/2)
 }
 
@@ -258,8 +255,8 @@ func restartCapped(controller *local.Process) {
 	must(0, controller.Start())
 }
 
-// beside gives each excess a token of its own, all of one tenant. It returns how long the other's revocations took.
-func beside(t *testing.T, binary string, names ...string) (p95, slowest time.Duration) {
+// beside gives each excess a token of its own, all of one tenant. It returns the p95 of the other's revocations.
+func beside(t *testing.T, binary string, names ...string) time.Duration {
 	ctx := t.Context()
 	c := must(local.Start(ctx, local.Config{Dir: t.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
 	defer func() { _ = c.Stop() }()
@@ -314,7 +311,7 @@ func beside(t *testing.T, binary string, names ...string) (p95, slowest time.Dur
 		time.Sleep(20 * time.Millisecond)
 	}
 	slices.Sort(took)
-	p95, slowest = took[len(took)*95/100], took[len(took)-1]
+	p95, slowest := took[len(took)*95/100], took[len(took)-1]
 	peak := must(process.NewStatus())
 	more := (peak.VmHWM - idle.VmRSS) >> 20
 	t.Logf("%d MiB resident and %d mapped above an idle %d and %d; revocations took %v at the median, %v at p95, and %v at most",
@@ -322,5 +319,9 @@ func beside(t *testing.T, binary string, names ...string) (p95, slowest time.Dur
 	if more >= 1024 {
 		t.Errorf("the controller grew by %d MiB", more)
 	}
-	return p95, slowest
+	// The careless clients and the hosts may share the controller's cores, so this is well over what the bench allows.
+	if slowest > 2*time.Second {
+		t.Errorf("the other tenant's revocation took %v", slowest)
+	}
+	return p95
 }
