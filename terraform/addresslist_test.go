@@ -87,7 +87,7 @@ func TestAPolicyChangesAListAndItsRuleAtOnce(t *testing.T) {
 	}
 	w.putList("office", "192.0.2.0/24", "198.51.100.7")
 	w.fails("plan", config("22", "192.0.2.0/24"), "has the entry 198.51.100.7/32, which the policy does not list")
-	w.apply(config("22", "192.0.2.0/24", "198.51.100.7"), "takes over address lists")
+	w.apply(config("22", "192.0.2.0/24", "198.51.100.7"), "takes over", "address list office")
 	w.admits("198.51.100.7", "db", true)
 
 	before := must(w.Enforcement(t.Context())).Committed

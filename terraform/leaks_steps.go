@@ -177,7 +177,7 @@ func (p *groupPolicy) steps(was *groupPolicy, _ string) []step {
 	groups, unknown := p.groups(), p.Groups.IsUnknown()
 	for key, g := range cmp.Or(was, &groupPolicy{}).groups() {
 		made.Resource, made.Emptied = was.SetID.ValueString(), append(made.Emptied, client.GroupID(key))
-		if _, stays := groups[key]; !g.members.IsNull() || !stays && !unknown && key != defaultGroup {
+		if next, stays := groups[key]; !g.members.IsNull() && (unknown || !next.members.IsNull()) || !stays && !unknown && key != defaultGroup {
 			made.Vacated = append(made.Vacated, client.GroupID(key))
 		}
 		if unknown {

@@ -29,6 +29,7 @@ type groupPolicy struct {
 	AddressLists types.Map    `tfsdk:"address_lists"`
 	GroupIDs     types.Map    `tfsdk:"group_ids"`
 	SetID        types.String `tfsdk:"set_id"`
+	TakenOver    types.Map    `tfsdk:"taken_over"`
 }
 
 const (
@@ -85,6 +86,9 @@ func (*groupPolicy) schema() schema.Schema {
 			"groups":        schema.MapNestedAttribute{NestedObject: policyGroupSchema, Required: true, Description: "By name."},
 			"address_lists": schema.MapNestedAttribute{NestedObject: policyListSchema, Optional: true, Description: "By name. They change together with the rules."},
 			"group_ids":     schema.MapAttribute{ElementType: types.StringType, Computed: true, Description: "By name."},
+			"taken_over": schema.MapAttribute{
+				ElementType: types.StringType, Computed: true, Description: "The groups and lists that existed before it listed them, in the last apply that had any. An apply takes over no others.",
+			},
 		},
 	}
 }
@@ -176,11 +180,12 @@ func (p *groupPolicy) plan(ctx context.Context, pl *planning, was *groupPolicy) 
 	}
 	tried := *p
 	if was == nil {
-		was = &groupPolicy{}
+		was = &groupPolicy{TakenOver: types.MapNull(types.StringType)}
 		tried.drawSet()
 	} else if err := was.planDelete(ctx, pl.call); err != nil || !pl.changes {
 		return err
 	}
+	p.TakenOver = was.TakenOver
 	if err := p.checkReferences(); err != nil || p.Groups.IsUnknown() {
 		return err
 	}
@@ -192,18 +197,16 @@ func (p *groupPolicy) plan(ctx context.Context, pl *planning, was *groupPolicy) 
 	if err != nil {
 		return err
 	}
-	taken, err := tried.takenOver(now, was)
+	taken, err := tried.takeover(now, was)
 	if err != nil {
 		return err
 	}
-	if taken != nil {
-		pl.warn("The policy takes over groups", "These exist already: %s. From now on the policy has all their rules, and deletes a group that it ceases to list.", some(taken))
+	if len(taken) > 0 {
+		p.TakenOver = mapOf(taken)
+		pl.warn("The policy takes over what exists already", "That is %s. From now on the policy has all their rules and entries, and deletes any that it ceases to list.", some(slices.Sorted(maps.Keys(taken))))
 	}
-	if taken, err = tried.listsTakenOver(now); err != nil {
+	if err := p.planReleases(pl, was); err != nil {
 		return err
-	}
-	if taken != nil {
-		pl.warn("The policy takes over address lists", "These exist already: %s. From now on the policy has all their entries, and deletes a list that it ceases to name.", some(taken))
 	}
 	if edits := tried.edits(now); edits != nil && !p.AddressLists.IsUnknown() {
 		return sureRefusal(pl.Check(ctx, append(p.standInLists(pl, now), edits...)), client.CodeNotFound, client.CodeForbidden)
@@ -245,13 +248,7 @@ func (p *groupPolicy) update(ctx context.Context, c *call, was *groupPolicy) err
 		if err != nil {
 			return err
 		}
-		if _, err := p.takenOver(now, was); err != nil {
-			return err
-		}
-		if _, err := p.listsTakenOver(now); err != nil {
-			return err
-		}
-		if err := cmp.Or(p.checkShown(now, was), p.checkListsShown(now, was)); err != nil {
+		if err := cmp.Or(p.checkTakeoverShown(now, was), p.checkShown(now, was), p.checkListsShown(now, was)); err != nil {
 			return err
 		}
 		edits := p.edits(now)
@@ -294,17 +291,36 @@ func (p *groupPolicy) delete(ctx context.Context, c *call) error {
 	return err
 }
 
-// read takes an import's id as any one of the policy's groups.
+// importedSet takes an import's id, which is any one of the policy's groups, or an @ and one of its address lists.
+func importedSet(ctx context.Context, c *call, ref string) (client.RuleSetID, error) {
+	const needless = "%s is in no policy, and needs no import: a policy takes over what it lists"
+	if name, isList := strings.CutPrefix(ref, "@"); isList {
+		l, err := c.AddressList(ctx, name)
+		if err != nil {
+			return "", err
+		}
+		if !isPolicy(l.Keeper) {
+			return "", fmt.Errorf(needless, "address list "+l.Name)
+		}
+		return client.RuleSetID(l.Keeper), nil
+	}
+	g, err := c.Group(ctx, client.GroupID(ref))
+	if err != nil {
+		return "", err
+	}
+	if policyOf(g) == "" {
+		return "", fmt.Errorf(needless, "group "+g.Name)
+	}
+	return policyOf(g), nil
+}
+
 func (p *groupPolicy) read(ctx context.Context, c *call) error {
 	if p.SetID.IsNull() {
-		g, err := c.Group(ctx, client.GroupID(p.ID.ValueString()))
+		set, err := importedSet(ctx, c, p.ID.ValueString())
 		if err != nil {
 			return err
 		}
-		if policyOf(g) == "" {
-			return fmt.Errorf("group %s is in no policy, and needs no import: a policy takes over the groups that it lists", g.Name)
-		}
-		p.ID, p.SetID = types.StringValue(drawnWord()), types.StringValue(string(policyOf(g)))
+		p.ID, p.SetID = types.StringValue(drawnWord()), types.StringValue(string(set))
 	}
 	now, err := p.picture(ctx, c.connection)
 	if err != nil {

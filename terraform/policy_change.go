@@ -86,6 +86,7 @@ type aspects map[aspect]string
 
 func (t *tenantPicture) aspectsOf(description string, rules []client.Rule, members []client.VMID) aspects {
 	all := aspects{{kind: aspectExists}: "yes", {kind: aspectDescription}: strings.TrimSpace(description)}
+	ends := map[string][]string{}
 	for _, r := range rules {
 		if isOver(r.Term) {
 			continue
@@ -96,8 +97,12 @@ func (t *tenantPicture) aspectsOf(description string, rules []client.Rule, membe
 			plain.CIDR, plain.PeerGroup = "", client.GroupID(name+peerName)
 		}
 		line := ruletext.Format(plain)
-		all[aspect{aspectRule, line}] = r.Expires.UTC().String()
+		ends[line] = append(ends[line], r.Expires.UTC().String())
 		all[aspect{aspectRuleDescription, line}] = max(all[aspect{aspectRuleDescription, line}], descriptionOf(r))
+	}
+	for line, each := range ends { // No group holds a rule with two ends. So such twins always differ from it, and the cluster refuses their edit.
+		slices.Sort(each)
+		all[aspect{aspectRule, line}] = strings.Join(slices.Compact(each), ", ")
 	}
 	for _, v := range members {
 		all[aspect{aspectMember, string(v)}] = "yes"
@@ -137,38 +142,6 @@ func (a aspects) differences(b aspects, kinds ...aspectKind) (found []aspect) {
 	}
 	slices.SortFunc(found, func(x, y aspect) int { return strings.Compare(x.String(), y.String()) })
 	return found
-}
-
-// takenOver names the groups that exist, and that the policy is to have from now on. The plan showed none of their rules or members, so it refuses to end any.
-func (p *groupPolicy) takenOver(now *tenantPicture, was *groupPolicy) (names []string, _ error) {
-	groups, former := p.groups(), was.groups()
-	for _, key := range slices.Sorted(maps.Keys(groups)) {
-		g, held := groups[key], now.named[key]
-		if held == nil {
-			continue
-		}
-		var unseen []aspectKind
-		switch policyOf(held) {
-		case p.setID():
-		case "":
-			if names = append(names, held.Name); !g.rules.IsUnknown() {
-				unseen = append(unseen, aspectRule)
-			}
-		default:
-			return nil, fmt.Errorf("group %s is in another palisade_policy: rename a policy with a moved block, untaint one that is tainted, "+
-				"and import one that no state has, by that group's name", held.Name)
-		}
-		if !g.members.IsNull() && former[key].members.IsNull() && g.knowsMembers() {
-			unseen = append(unseen, aspectMember)
-		}
-		has := now.held(held, true)
-		for _, a := range has.differences(now.written(g), unseen...) {
-			if has[a] != "" {
-				return nil, fmt.Errorf("group %s has %s, which the policy does not list as it is: list it, or remove it first. A later apply can take it away", held.Name, a)
-			}
-		}
-	}
-	return names, nil
 }
 
 // checkShown refuses a change that its plan did not show. To make a part of it could open what neither configuration does.
@@ -214,7 +187,7 @@ func (p *groupPolicy) edits(now *tenantPicture) []client.Edit {
 		if _, stays := groups[fold.Text(held.Name)]; stays {
 			continue
 		}
-		if held.Name == defaultGroup { // It cannot be deleted, and keeps the members that are not the policy's.
+		if held.Name == defaultGroup { // It cannot be deleted, and keeps its members.
 			g := unwrittenGroup(held.Name)
 			g.description = text(g.description, held.Description)
 			rest = append(append(rest, p.rewrite(now, held, g)...), deleteSet(held, p.setID()))
@@ -257,7 +230,7 @@ func (p *groupPolicy) rewrite(now *tenantPicture, held *client.Group, g policyGr
 	case !hasMembers && marked:
 		edits = append(edits, deleteSet(held, membersMark))
 	}
-	if !g.members.IsNull() || policyHasMembers(held) {
+	if !g.members.IsNull() {
 		edits = append(edits, now.regroup(held, g.memberIDs())...)
 	}
 	return edits

@@ -100,28 +100,6 @@ func (p *groupPolicy) standInLists(pl *planning, now *tenantPicture) (edits []cl
 	return edits
 }
 
-// listsTakenOver is takenOver for address lists.
-func (p *groupPolicy) listsTakenOver(now *tenantPicture) (names []string, _ error) {
-	lists := p.lists()
-	for _, name := range slices.Sorted(maps.Keys(lists)) {
-		held := now.lists[name]
-		switch {
-		case held == nil || p.keeps(held):
-			continue
-		case isPolicy(held.Keeper):
-			return nil, fmt.Errorf("address list %s is in another palisade_policy: take it out of that one, or name it in rules without listing it here", name)
-		}
-		names = append(names, name)
-		has := heldAspects(held)
-		for _, a := range has.differences(lists[name].aspects(), aspectEntry) {
-			if has[a] != "" && !lists[name].entries.IsUnknown() {
-				return nil, fmt.Errorf("address list %s has %s, which the policy does not list: list it, or remove it first. A later apply can take it away", name, a)
-			}
-		}
-	}
-	return names, nil
-}
-
 // checkListsShown is checkShown for address lists.
 func (p *groupPolicy) checkListsShown(now *tenantPicture, was *groupPolicy) error {
 	lists, former := p.lists(), was.lists()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -73,8 +74,30 @@ func (r *ownRange) update(ctx context.Context, c *call, was *ownRange) error {
 	err = c.change(ctx, r.edits(was)...)
 	if mayBeMade(err) {
 		r.ID = types.StringValue(spelled(r.CIDR))
+		if err != nil && was != nil {
+			c.diagnostics.Append(c.private.SetKey(ctx, nextNetworkKey, []byte(strconv.Quote(spelled(r.CIDR))))...)
+		}
 	}
 	return err
+}
+
+// nextNetworkKey holds, in the private state, the network that a failed update may have given the range.
+const nextNetworkKey = "next_network"
+
+func (r *ownRange) settleID(ctx context.Context, c *call) error {
+	next := privateText(ctx, c.private, nextNetworkKey, c.diagnostics)
+	if next == "" {
+		return nil
+	}
+	tenant, err := c.Get(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(tenant.Ranges, r.ID.ValueString()) {
+		r.ID, r.CIDR = types.StringValue(next), types.StringValue(next)
+	}
+	c.diagnostics.Append(c.private.SetKey(ctx, nextNetworkKey, nil)...)
+	return nil
 }
 
 func (r *ownRange) read(ctx context.Context, c *call) error {

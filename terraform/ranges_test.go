@@ -50,6 +50,20 @@ func TestVMsGetTheirAddressesFromARange(t *testing.T) {
 	}
 }
 
+func TestARangeIsFoundAfterAnInterruptedUpdate(t *testing.T) {
+	for _, refresh := range []string{"-refresh=true", "-refresh=false"} {
+		t.Run(refresh, func(t *testing.T) {
+			w := newWorkspace(t)
+			w.apply(rangeOf("r", "172.20.0.0/24"))
+			w.interrupter()(rangeOf("r", "172.20.0.0/16"), 1, false)
+			w.tofu("destroy", refresh)
+			if ranges := must(w.Get(t.Context())).Ranges; ranges != nil {
+				t.Errorf("%v are left", ranges)
+			}
+		})
+	}
+}
+
 func TestALeakByARangeIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 	leaking := 0
 	for seed := range uint64(1500) {

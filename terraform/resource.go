@@ -55,6 +55,8 @@ type call struct {
 	diagnostics *diag.Diagnostics
 	// successor is set for the destroy that begins a replacement. It is the note that the plan of the create left.
 	successor []byte
+	// private is set for an update, and while a resource is loaded.
+	private privateState
 }
 
 func (c *call) warn(summary, format string, args ...any) {
@@ -91,6 +93,13 @@ type deletePlanner interface {
 }
 
 var _ = []deletePlanner{(*vm)(nil), (*group)(nil), (*ruleSet)(nil), (*groupPolicy)(nil), (*blocklist)(nil), (*formerBlocks)(nil)}
+
+// renamedByUpdate is a model whose update changes its id. After one that has failed, it finds out which id it has.
+type renamedByUpdate interface {
+	settleID(context.Context, *call) error
+}
+
+var _ renamedByUpdate = (*ownRange)(nil)
 
 // neverReplaced is a model that an update can take anywhere, while a destroy and a create would pass through a state that neither configuration has.
 // Its refresh finds whatever a write has done.
@@ -270,7 +279,7 @@ func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, o
 	if out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).update(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics}, &was)
+	err := P(&m).update(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, private: out.Private}, &was)
 	if err != nil {
 		m = was // the next read finds what was committed
 	}
@@ -325,6 +334,10 @@ func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private pri
 	diagnostics = r.settleUnanswered(ctx, private)
 	if old, ok := any(m).(migrator); ok && !diagnostics.HasError() {
 		report(&diagnostics, "Cannot convert the state of an earlier release", old.migrate(ctx, r.connection))
+	}
+	if moved, ok := any(m).(renamedByUpdate); ok && !diagnostics.HasError() {
+		err := moved.settleID(ctx, &call{connection: r.connection, diagnostics: &diagnostics, private: private})
+		report(&diagnostics, "Cannot settle an update that was cut short", err)
 	}
 	return diagnostics
 }

@@ -18,6 +18,12 @@ import (
 // defaultKeep is the cluster's.
 const defaultKeep = 24
 
+// A setting that a restore has paused reads as a value that no configuration has, so the next plan shows it, and its apply ends the pause.
+var (
+	pausedKeep    = types.Int64Value(0)
+	pausedRecover = types.StringValue("paused")
+)
+
 // recoveryNews is how long a refresh tells of a recovery, which no plan would show.
 const recoveryNews = 7 * 24 * time.Hour
 
@@ -53,6 +59,8 @@ func (v *vm) checkSafeguards() error {
 	switch {
 	case v.SnapshotEvery.IsNull() && !v.SnapshotKeep.IsNull():
 		return errors.New("snapshot_keep needs snapshot_every")
+	case v.SnapshotKeep.Equal(pausedKeep):
+		return errors.New("snapshot_keep must be at least 1")
 	case fold.Text(v.SnapshotEvery.ValueString()) == "auto":
 		return errors.New("snapshot_every takes a time, such as 1h")
 	case !off && checkTime("recover", v.Recover) != nil:
@@ -74,10 +82,10 @@ func (v *vm) safeguards(was *vm) (g client.Safeguards) {
 	if every != secondsIn(was.SnapshotEvery) && !v.SnapshotEvery.IsUnknown() {
 		g.SnapshotEverySeconds = &every
 	}
-	if every != 0 && (g.SnapshotEverySeconds != nil || v.keep() != was.keep()) {
+	if isNew := was.ID.IsNull(); every != 0 && (isNew || !v.SnapshotKeep.Equal(was.SnapshotKeep)) {
 		g.SnapshotKeep = new(v.keep())
 	}
-	if wait := secondsIn(v.Recover); wait != secondsIn(was.Recover) && !v.Recover.IsUnknown() && !v.SnapshotEvery.IsUnknown() {
+	if wait := secondsIn(v.Recover); (wait != secondsIn(was.Recover) || was.Recover.Equal(pausedRecover)) && !v.Recover.IsUnknown() && !v.SnapshotEvery.IsUnknown() {
 		g.RecoverAfterSeconds = &wait
 	}
 	if v.Protect.ValueBool() != was.Protect.ValueBool() && !v.Protect.IsUnknown() {
@@ -88,10 +96,19 @@ func (v *vm) safeguards(was *vm) (g client.Safeguards) {
 
 func (v *vm) readSafeguards(c *call, held *client.VM) {
 	s := cmp.Or(held.SnapshotSchedule, new(client.SnapshotSchedule))
+	if v.Recover.Equal(pausedRecover) {
+		v.Recover = types.StringNull()
+	}
 	v.SnapshotEvery, v.Recover = timeText(v.SnapshotEvery, s.EverySeconds), timeText(v.Recover, held.RecoverAfterSeconds)
-	if s.Keep == 0 {
+	if held.RecoveryPaused {
+		v.Recover = pausedRecover
+	}
+	switch {
+	case s.Keep == 0:
 		v.SnapshotKeep = types.Int64Null()
-	} else if s.Keep != v.keep() {
+	case s.KeepsAll:
+		v.SnapshotKeep = pausedKeep
+	case s.Keep != v.keep():
 		v.SnapshotKeep = types.Int64Value(int64(s.Keep))
 	}
 	if held.Protected != v.Protect.ValueBool() {
@@ -101,7 +118,7 @@ func (v *vm) readSafeguards(c *call, held *client.VM) {
 		c.warn("A VM has been recovered", "The host of VM %s died, and the VM has gone on from its snapshot of %s.", held.Name, r.To.Format(time.RFC3339))
 	}
 	if s.KeepsAll || held.RecoveryPaused {
-		c.warn("A VM's schedule is partly paused", "The cluster was restored from a backup, so VM %s prunes no snapshots, or does not recover by itself. Set --keep and --recover again with `palisade vm update`.", held.Name)
+		c.warn("A VM's schedule is partly paused", "The cluster was restored from a backup, so VM %s prunes no snapshots, or does not recover by itself. An apply sets snapshot_keep and recover again, which ends that.", held.Name)
 	}
 	if s.Late || s.Failing {
 		c.warn("A VM's snapshots are late", "VM %s is not being saved on time: %s", held.Name, cmp.Or(s.Problem, "its last snapshot takes too long"))
