@@ -53,6 +53,7 @@ type EditResult struct {
 	Rule    RuleID  `json:"rule,omitempty"`
 
 	Taken time.Time `json:"taken,omitzero" doc:"Of a floating address: when this change took it."`
+	Mark  Mark      `json:"mark,omitempty" doc:"Of a floating address that this change took."`
 
 	// These are for recoveries.
 	Name     string    `json:"name,omitempty" doc:"Of a VM that is recovered, or cannot be, after that of its tenant."`

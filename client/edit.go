@@ -58,7 +58,8 @@ type Edit struct {
 
 	Force        bool            `json:"force,omitempty" doc:"With stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
 	IfQuarantine *SeenQuarantine `json:"if_quarantine,omitempty" doc:"With lift_quarantine or resume_tenant: the change is refused unless its target still has this quarantine or suspension."`
-	IfTaken      *time.Time      `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
+	IfMark       Mark            `json:"if_mark,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it has this mark."`
+	IfTaken      *time.Time      `json:"if_taken,omitempty" doc:"In place of if_mark, the address's taken. It ceases to match if the cluster's date is corrected."`
 }
 
 // spelledOut returns the edits with each replacement by a nil slice or map made an empty one, which JSON would write as null.

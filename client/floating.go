@@ -13,6 +13,7 @@ type FloatingAddress struct {
 	VM      VMID      `json:"vm,omitempty" doc:"Absent while it is detached."`
 	VMName  string    `json:"vm_name,omitempty"`
 	Taken   time.Time `json:"taken"`
+	Mark    Mark      `json:"mark" doc:"Opaque. It tells this holding of the address from any other."`
 	Pending bool      `json:"pending,omitempty" doc:"Its last attachment or detachment is not yet enforced, so its packets may be dropped, or reach the VM that had it."`
 
 	ReturnsTo VMID `json:"returns_to,omitempty" doc:"The VM that gets it back once it has rested after a restore, unless it is detached meanwhile."`

@@ -12,13 +12,15 @@ type Quarantine struct {
 	ByRestore   bool      `json:"by_restore,omitempty" doc:"A restore has closed the tenant. No lift ends that: the operator resumes the tenant."`
 	Suspends    bool      `json:"suspends,omitempty" doc:"This is the tenant's suspension. No lift ends that either."`
 	Since       time.Time `json:"since"`
+	Mark        Mark      `json:"mark" doc:"Opaque. It tells this one from a later one, in if_quarantine."`
 	Reason      string    `json:"reason,omitempty"`
 	Pending     bool      `json:"pending,omitempty" doc:"It is not yet enforced on every host, so packets may still pass."`
 }
 
 // SeenQuarantine tells a quarantine from a later one, and from itself with a new reason.
 type SeenQuarantine struct {
-	Since  time.Time `json:"since"`
+	Mark   Mark      `json:"mark,omitempty"`
+	Since  time.Time `json:"since,omitzero" doc:"In place of mark. It ceases to match if the cluster's date is corrected."`
 	Reason string    `json:"reason,omitempty"`
 }
 

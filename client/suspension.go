@@ -8,6 +8,7 @@ import (
 // Suspension cuts a tenant off, keeps its VMs stopped and refuses its tokens' writes. All that the tenant has is kept.
 type Suspension struct {
 	Since   time.Time `json:"since"`
+	Mark    Mark      `json:"mark" doc:"Opaque. It tells this one from a later one, in if_quarantine."`
 	Reason  string    `json:"reason,omitempty"`
 	Pending bool      `json:"pending,omitempty" doc:"It is not yet enforced on every host, so packets may still pass."`
 }

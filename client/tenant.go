@@ -14,6 +14,7 @@ type Tenant struct {
 	Quota   Quota     `json:"quota"`
 	Usage   Usage     `json:"usage"`
 	Created time.Time `json:"created"`
+	Mark    Mark      `json:"mark" doc:"Opaque. It tells the tenant from one that has the same id in another cluster."`
 
 	Labels      map[string]string `json:"labels,omitempty" doc:"The operator sets them, and usage reports them."`
 	Ranges      []string          `json:"ranges,omitempty" doc:"Its own networks. If it has any, its new VMs get their addresses from them."`

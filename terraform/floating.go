@@ -23,8 +23,8 @@ type floatingAddress struct {
 	Pool    types.String `tfsdk:"pool"`
 	VM      types.String `tfsdk:"vm"`
 	VMID    types.String `tfsdk:"vm_id"`
-	// Taken tells this holding of the address from a later one.
-	Taken types.String `tfsdk:"taken"`
+	Taken   types.String `tfsdk:"taken"`
+	Mark    types.String `tfsdk:"mark"`
 }
 
 func (*floatingAddress) schema() schema.Schema {
@@ -40,6 +40,7 @@ func (*floatingAddress) schema() schema.Schema {
 			"vm":    schema.StringAttribute{Optional: true, Description: "An id or a name. Default: it is detached."},
 			"vm_id": schema.StringAttribute{Computed: true, Description: "The VM that has it, or that gets it back after a restore."},
 			"taken": constant("When the tenant took it."),
+			"mark":  constant("What tells this holding of the address from a later one."),
 		},
 	}
 }
@@ -108,7 +109,7 @@ func (f *floatingAddress) creation() []client.Edit {
 
 func (f *floatingAddress) create(ctx context.Context, c *call) error {
 	change, standIn, err := c.commitCreation(ctx, f.creation())
-	f.Address, f.VMID, f.Taken = types.StringNull(), types.StringNull(), types.StringNull()
+	f.Address, f.VMID, f.Taken, f.Mark = types.StringNull(), types.StringNull(), types.StringNull(), types.StringNull()
 	if f.Pool.IsUnknown() {
 		f.Pool = types.StringNull()
 	}
@@ -130,15 +131,15 @@ func (f *floatingAddress) create(ctx context.Context, c *call) error {
 
 func (f *floatingAddress) made(result client.EditResult) {
 	f.ID = types.StringValue(result.Address)
-	if !result.Taken.IsZero() { // an answer that release 0.3.0 stored lacks it
-		f.Taken = moment(result.Taken)
+	if result.Mark != "" { // an answer that release 0.3.0 stored lacks it
+		f.Taken, f.Mark = moment(result.Taken), types.StringValue(string(result.Mark))
 	}
 }
 
 // find takes an address that was released, and then taken again, for missing.
 func (f *floatingAddress) find(ctx context.Context, c *call) (*client.FloatingAddress, error) {
 	held, err := c.FloatingAddress(ctx, f.ID.ValueString())
-	if err == nil && !f.Taken.IsNull() && !f.Taken.Equal(moment(held.Taken)) {
+	if err == nil && !f.Mark.IsNull() && f.Mark.ValueString() != string(held.Mark) {
 		return nil, errMissing
 	}
 	return held, err
@@ -151,7 +152,8 @@ func (f *floatingAddress) read(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	f.Taken, f.VMID = moment(held.Taken), text(types.StringNull(), string(cmp.Or(held.VM, held.ReturnsTo)))
+	f.Taken, f.Mark = moment(held.Taken), types.StringValue(string(held.Mark))
+	f.VMID = text(types.StringNull(), string(cmp.Or(held.VM, held.ReturnsTo)))
 	f.ID, f.Address = types.StringValue(held.Address), types.StringValue(held.Address)
 	if !samePool(f.Pool.ValueString(), held.Pool) {
 		f.Pool = types.StringValue(held.Pool)
@@ -167,7 +169,7 @@ func (f *floatingAddress) update(ctx context.Context, c *call, was *floatingAddr
 	if err != nil {
 		return err
 	}
-	edit := client.Edit{DetachAddress: held.Address, IfTaken: &held.Taken}
+	edit := client.Edit{DetachAddress: held.Address, IfMark: held.Mark}
 	f.VMID = types.StringNull()
 	if f.VM.ValueString() != "" {
 		vm, err := c.VM(ctx, client.VMID(f.VM.ValueString()))
@@ -175,7 +177,7 @@ func (f *floatingAddress) update(ctx context.Context, c *call, was *floatingAddr
 			return err
 		}
 		f.VMID = types.StringValue(string(vm.ID))
-		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: held.Address, VM: vm.ID}, IfTaken: &held.Taken}
+		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: held.Address, VM: vm.ID}, IfMark: held.Mark}
 	}
 	if f.VMID.Equal(was.VMID) && !was.awaitsReturn() {
 		return nil
@@ -198,5 +200,5 @@ func (f *floatingAddress) delete(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.change(ctx, client.Edit{DetachAddress: held.Address, IfTaken: &held.Taken}, client.Edit{ReleaseAddress: held.Address})
+	return c.change(ctx, client.Edit{DetachAddress: held.Address, IfMark: held.Mark}, client.Edit{ReleaseAddress: held.Address})
 }

@@ -78,6 +78,8 @@ type connection struct {
 	cluster *client.Client
 	// tenant tells the tenant from any other. Its id would not: every cluster issues the same ones.
 	tenant string
+	// datedTenant has the forms of that in earlier releases' states.
+	datedTenant []string
 	// token says whose idempotency keys it has: operators have their own, and a read-only token has none.
 	token               *client.Token
 	groupNames, vmNames newNames
@@ -117,9 +119,9 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 		return nil, err
 	}
 	c = c.WithRetryFor(retryFor)
-	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
+	identity := fmt.Sprintf("%s (%s, mark %s)", tenant.Name, tenant.ID, tenant.Mark)
 	made := &connection{
-		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
+		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, datedTenant: datedIdentities(tenant), token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
 		listNames:     newNamesOf(identity, "address list"),
 		outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},

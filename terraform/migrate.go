@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // States of earlier releases are converted here, as each resource is loaded. Release 0.2.3 had no provider.
@@ -22,6 +25,19 @@ type migrator interface {
 
 // tenantKey holds the tenant in the private state of release 0.3.0.
 const tenantKey = "owner"
+
+// datesOf returns those that a state from before 0.7.0 may have for a mark: its present date, and the one that it has if the cluster's date was never set.
+func datesOf(mark client.Mark, present time.Time) []time.Time {
+	reading, _ := id.ParseMark(string(mark))
+	return []time.Time{present, time.UnixMilli(int64(reading))}
+}
+
+func datedIdentities(t *client.Tenant) (all []string) {
+	for _, created := range datesOf(t.Mark, t.Created) {
+		all = append(all, fmt.Sprintf("%s (%s, created %s)", t.Name, t.ID, moment(created).ValueString()))
+	}
+	return all
+}
 
 func migrateTenant(ctx context.Context, m *common, private privateState) diag.Diagnostics {
 	noted, diagnostics := private.GetKey(ctx, tenantKey)
@@ -89,19 +105,43 @@ func (v *vm) migrate(ctx context.Context, c *connection) error {
 	return nil
 }
 
-// migrate notes the VM that has the address, which release 0.3.0 did not store.
+// migrate notes the VM that has the address, which release 0.3.0 did not store, and the mark, which none before 0.7.0 did.
 func (f *floatingAddress) migrate(ctx context.Context, c *connection) error {
-	if !f.VMID.IsNull() || f.VM.ValueString() == "" || f.isUnanswered() {
+	lacksVM, lacksMark := f.VMID.IsNull() && f.VM.ValueString() != "", f.Mark.IsNull() && !f.Taken.IsNull()
+	if !lacksVM && !lacksMark || f.isUnanswered() {
 		return nil
 	}
 	held, err := c.FloatingAddress(ctx, f.ID.ValueString())
-	if err == nil {
-		f.VMID = text(types.StringNull(), string(held.VM))
-	}
 	if isMissing(err) {
 		return nil
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if lacksVM {
+		f.VMID = text(types.StringNull(), string(held.VM))
+	}
+	if lacksMark {
+		return f.migrateMark(held)
+	}
+	return nil
+}
+
+// migrateMark does not guess. To take the holding for another would leave it attached, and the reverse would release somebody else's.
+func (f *floatingAddress) migrateMark(held *client.FloatingAddress) error {
+	taken, err := time.Parse(time.RFC3339Nano, f.Taken.ValueString())
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(datesOf(held.Mark, held.Taken), taken.Equal):
+		f.Mark = types.StringValue(string(held.Mark))
+	case taken.Nanosecond() != held.Taken.Nanosecond(): // A correction moves a date by whole seconds.
+		f.Mark = types.StringValue(id.Mark(taken.UnixMilli()).String())
+	default:
+		return fmt.Errorf("the state says that %s was taken at %s, and the cluster at %s. Either the cluster's date has been corrected, or the address was released and taken again: "+
+			"remove the resource from the state, and import the address if it is this resource's", held.Address, f.Taken, moment(held.Taken))
+	}
+	return nil
 }
 
 // migrate drops the negative number that release 0.5.0 stored for a limit in doubt. A refresh finds that limit if it was set.

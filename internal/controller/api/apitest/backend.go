@@ -63,6 +63,7 @@ type Backend struct {
 	guard      cowtest.Guard
 	faults     Faults
 	caughtUp   atomic.Bool
+	calendar   atomic.Value // a model.Calendar, once the date has been corrected
 	hosts      []id.Host
 	unsettled  []id.Tenant
 	reassigned []id.Host
@@ -344,7 +345,10 @@ func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil 
 func (b *Backend) Time() time.Time { return time.Now() }
 
 // Present goes by Time.
-func (b *Backend) Present() model.Present { return model.Present{Time: model.TimeOf(b.Time())} }
+func (b *Backend) Present() model.Present {
+	calendar, _ := b.calendar.Load().(model.Calendar)
+	return model.Present{Time: model.TimeOf(b.Time()), Calendar: calendar}
+}
 
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {

@@ -18,8 +18,9 @@ import (
 // Compiler turns the API's edits into the state machine's. It settles spelling
 // only: whatever depends on the state is judged when the change applies.
 type Compiler struct {
-	Host  func(client.HostID) (id.Host, error)
-	seeds seedChecker
+	Host     func(client.HostID) (id.Host, error)
+	Calendar func() model.Calendar
+	seeds    seedChecker
 }
 
 // kindOf returns the JSON name of the field that an edit sets.
@@ -67,17 +68,8 @@ func (c *Compiler) Compile(e *client.Edit, edits *[]change.Edit) (kind string, e
 		return kind, frame.Fail(client.CodeInvalid, "", "force goes only with stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm")
 	}
 	out := change.Edit{Force: e.Force}
-	if e.IfTaken != nil {
-		if e.AttachAddress == nil && e.DetachAddress == "" && e.ReleaseAddress == "" {
-			return kind, frame.Fail(client.CodeInvalid, "", "if_taken goes only with attach_address, detach_address or release_address")
-		}
-		out.IfTaken = new(model.DateOf(*e.IfTaken))
-	}
-	if seen := e.IfQuarantine; seen != nil {
-		if e.LiftQuarantine == nil && !e.ResumeTenant {
-			return kind, frame.Fail(client.CodeInvalid, "", "if_quarantine goes only with lift_quarantine or resume_tenant")
-		}
-		out.IfQuarantine = &change.SeenQuarantine{Since: model.DateOf(seen.Since), Reason: seen.Reason}
+	if err := c.compileConditions(e, &out); err != nil {
+		return kind, err
 	}
 	switch {
 	case e.CreateGroup != nil:

@@ -81,7 +81,7 @@ func compileAll(ctx context.Context, s *frame.Server, ch *change.Change, edits [
 	c := frame.CallerOf(ctx)
 	ch.Tenant = c.Tenant
 	ch.Edits = make([]change.Edit, 0, len(edits))
-	comp := compile.Compiler{Host: func(ref client.HostID) (id.Host, error) { return hostForPlacement(ctx, s, ref) }}
+	comp := compile.Compiler{Calendar: s.Calendar, Host: func(ref client.HostID) (id.Host, error) { return hostForPlacement(ctx, s, ref) }}
 	from := make(origins, 0, len(edits))
 	for i := range edits {
 		kind, err := comp.Compile(&edits[i], &ch.Edits)
@@ -157,6 +157,9 @@ func show(cal model.Calendar, r *change.EditResult, to *client.EditResult) {
 	}
 	if r.Floating != 0 {
 		to.Address, to.Taken = r.Floating.String(), cal.Date(r.Taken).Time()
+		if r.Taken != 0 {
+			to.Mark = view.Mark(r.Taken)
+		}
 	}
 	if n := r.Blocks; n != (model.BlockCounts{}) {
 		to.Blocks = client.BlockCounts{Added: n.Added, Removed: n.Removed, Outlasting: n.Outlasting}

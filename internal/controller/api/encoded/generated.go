@@ -846,6 +846,7 @@ func (e *encoder) appendEditResult(b []byte, v *client.EditResult) []byte {
 		Group    client.GroupID
 		Rule     client.RuleID
 		Taken    time.Time
+		Mark     client.Mark
 		Name     string
 		Recovery *client.Recovery
 		Problem  string
@@ -876,6 +877,11 @@ func (e *encoder) appendEditResult(b []byte, v *client.EditResult) []byte {
 	if !v.Taken.IsZero() {
 		b = append(b, `"taken":`...)
 		b = append(v.Taken.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+		b = append(b, ',')
+	}
+	if v.Mark != "" {
+		b = append(b, `"mark":`...)
+		b = appendString(b, v.Mark)
 		b = append(b, ',')
 	}
 	if v.Name != "" {
@@ -1383,6 +1389,7 @@ func (e *encoder) appendQuarantine(b []byte, v *client.Quarantine) []byte {
 		ByRestore   bool
 		Suspends    bool
 		Since       time.Time
+		Mark        client.Mark
 		Reason      string
 		Pending     bool
 	}(*v) // If this does not compile, run go generate in this folder.
@@ -1407,6 +1414,9 @@ func (e *encoder) appendQuarantine(b []byte, v *client.Quarantine) []byte {
 	}
 	b = append(b, `"since":`...)
 	b = append(v.Since.AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
+	b = append(b, ',')
+	b = append(b, `"mark":`...)
+	b = appendString(b, v.Mark)
 	b = append(b, ',')
 	if v.Reason != "" {
 		b = append(b, `"reason":`...)

@@ -158,7 +158,7 @@ func describeTenant(st *store.View, t model.Tenant) client.Tenant {
 	u := t.Usage
 	return client.Tenant{
 		ID: client.TenantID(t.ID.String()), Name: t.Name, Labels: t.Labels.Map(), Created: st.Calendar().Date(t.Created).Time(), Quarantines: view.PresentQuarantines(st, t.ID, nil),
-		Suspension: view.PresentSuspension(st, &t), QuotaETag: view.ETag(quotaTag(t.Quotas)),
+		Mark: view.Mark(t.Created), Suspension: view.PresentSuspension(st, &t), QuotaETag: view.ETag(quotaTag(t.Quotas)),
 		Quota: describeQuota(t.Quotas), Ranges: t.Ranges.Texts(),
 		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
 			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB(),

@@ -15,7 +15,7 @@ func QuarantinesOf(st *store.View, v *model.VM) []client.Quarantine {
 func Quarantines(cal model.Calendar, ofTenant, ofVM []model.Quarantine) (out []client.Quarantine) {
 	for i, list := range [...][]model.Quarantine{ofTenant, ofVM} {
 		for _, q := range list {
-			out = append(out, client.Quarantine{By: OwnerRole(q.ByOperator), ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: cal.Date(q.Since).Time(), Reason: q.Reason})
+			out = append(out, client.Quarantine{By: OwnerRole(q.ByOperator), ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: cal.Date(q.Since).Time(), Mark: Mark(q.Since), Reason: q.Reason})
 		}
 	}
 	return out
@@ -48,5 +48,5 @@ func PresentSuspension(st *store.View, t *model.Tenant) *client.Suspension {
 	if q == nil {
 		return nil
 	}
-	return &client.Suspension{Since: st.Calendar().Date(q.Since).Time(), Reason: q.Reason, Pending: !st.CutOff(t.ID, nil)}
+	return &client.Suspension{Since: st.Calendar().Date(q.Since).Time(), Mark: Mark(q.Since), Reason: q.Reason, Pending: !st.CutOff(t.ID, nil)}
 }

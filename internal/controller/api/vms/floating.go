@@ -68,7 +68,7 @@ func (s routes) getFloating(ctx context.Context, in *struct {
 }
 
 func describeFloating(st *store.View, f *model.Floating) client.FloatingAddress {
-	out := client.FloatingAddress{Address: f.Addr.String(), Pool: st.PoolOf(f).String(), Taken: st.Calendar().Date(f.Taken).Time(), Pending: st.Moving(f)}
+	out := client.FloatingAddress{Address: f.Addr.String(), Pool: st.PoolOf(f).String(), Taken: st.Calendar().Date(f.Taken).Time(), Mark: view.Mark(f.Taken), Pending: st.Moving(f)}
 	if v := st.Holder(f.Addr); v != nil {
 		out.VM, out.VMName = client.VMID(v.ID.String()), v.Name
 	}

@@ -34,8 +34,8 @@ export const ending = (find, about, editOf) => ({
     return [`It has held since ${moment(since)}`, reason && [" (", el("bdi", {}, reason), ")"], `. ${about}`];
   },
   request(target) {
-    const { since, reason } = find(target);
-    return edit(target, { ...editOf(target), if_quarantine: { since, reason } });
+    const { mark, reason } = find(target);
+    return edit(target, { ...editOf(target), if_quarantine: { mark, reason } });
   },
 });
 

@@ -3058,8 +3058,8 @@ func readPackedChangeEdit(r *pack.Reader, x *change.Edit) {
 		readPackedChangeImportDisk(r, &(*x.ImportDisk))
 	}
 	if has1&(1<<26) != 0 {
-		x.IfTaken = new(model.Date)
-		(*x.IfTaken) = model.Date(r.Number())
+		x.IfTaken = new(model.Time)
+		(*x.IfTaken) = model.Time(r.Number())
 	}
 	x.Force = has1&(1<<27) != 0
 	x.Unseen = has1&(1<<28) != 0
@@ -4912,7 +4912,7 @@ func appendPackedChangeSeenQuarantine(b []byte, x *change.SeenQuarantine) []byte
 func readPackedChangeSeenQuarantine(r *pack.Reader, x *change.SeenQuarantine) {
 	has1 := r.Mask(2)
 	if has1&(1<<0) != 0 {
-		x.Since = model.Date(r.Number())
+		x.Since = model.Time(r.Number())
 	}
 	if has1&(1<<1) != 0 {
 		x.Reason = string(r.Text())
@@ -5767,7 +5767,7 @@ var (
 	}(change.Change{})
 	_ = struct {
 		IfVersion     id.Version
-		IfTaken       *model.Date
+		IfTaken       *model.Time
 		Force         bool
 		Unseen        bool
 		IfQuarantine  *change.SeenQuarantine
@@ -6384,7 +6384,7 @@ var (
 		Snapshot model.SnapshotRef
 	}(change.ImportDisk{})
 	_ = struct {
-		Since  model.Date
+		Since  model.Time
 		Reason string
 	}(change.SeenQuarantine{})
 	_ = struct {

@@ -25,7 +25,7 @@ type Edit struct {
 	// group and rule edits), address list or VM (for VM and member edits) had before the change.
 	IfVersion id.Version `cbor:"1,keyasint,omitempty"`
 	// IfTaken, if set, must be when the edited floating address was taken.
-	IfTaken *model.Date `cbor:"255,keyasint,omitzero"`
+	IfTaken *model.Time `cbor:"255,keyasint,omitzero"`
 	// Force has an edit that stops or restarts a VM cut the power, and not ask the guest to shut down.
 	Force bool `cbor:"256,keyasint,omitempty"`
 	// Unseen says that the submitter of a StartVM has no fresh evidence of the VM, so an old report that it runs does not end the wait.
@@ -199,7 +199,7 @@ func (ed *Editor) apply(e *Edit) *model.Error {
 	if err != nil {
 		return err
 	}
-	ed.ifVersion, ed.ifTaken, ed.force, ed.unseen = e.IfVersion, e.IfTaken, e.Force, e.Unseen
+	ed.ifVersion, ed.ifTaken, ed.force, ed.unseen = e.IfVersion, (*model.Date)(e.IfTaken), e.Force, e.Unseen
 	ed.ifQuarantine = e.IfQuarantine
 	return kind.apply(ed)
 }

@@ -22,7 +22,7 @@ func (ed *Editor) quarantinesOf(ref *model.VMRef) (*[]model.Quarantine, string, 
 
 // SeenQuarantine is one as a client was shown it.
 type SeenQuarantine struct {
-	Since  model.Date `cbor:"2,keyasint"`
+	Since  model.Time `cbor:"2,keyasint"`
 	Reason string     `cbor:"3,keyasint,omitempty"`
 }
 
@@ -30,7 +30,7 @@ type SeenQuarantine struct {
 func (ed *Editor) checkSeen(list []model.Quarantine, owner string) *model.Error {
 	seen := ed.ifQuarantine
 	if seen == nil || slices.ContainsFunc(list, func(q model.Quarantine) bool {
-		return ed.base.Calendar().Date(q.Since) == seen.Since && q.Reason == seen.Reason
+		return q.Since == seen.Since && q.Reason == seen.Reason
 	}) {
 		return nil
 	}
