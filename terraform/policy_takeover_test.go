@@ -12,11 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const officeList = `address_lists = { office = { entries = { "192.0.2.0/24" = "" } } }`
-
-func policyAndLists(groups, lists string) string {
-	return strings.Replace(policyWith(groups), "groups =", lists+"\n groups =", 1)
-}
+const officeList = `office = { entries = { "192.0.2.0/24" = "" } }`
 
 func TestAPolicyTakesOverOnlyWhatItsPlanShowed(t *testing.T) {
 	admin := `admin = { rules = { "` + sshRule + `" = "" } }`
@@ -31,8 +27,8 @@ func TestAPolicyTakesOverOnlyWhatItsPlanShowed(t *testing.T) {
 		"a group, in a create":  {"", policyWith(admin), group, false},
 		"a group, in an update": {policyWith(""), policyWith(admin), group, false},
 		"a group, late":         {"", policyWith(admin), group, true},
-		"a list":                {policyWith(""), policyAndLists("", officeList), list, false},
-		"a list, late":          {"", policyAndLists("", officeList), list, true},
+		"a list":                {policyWith(""), policyWithLists(officeList, ""), list, false},
+		"a list, late":          {"", policyWithLists(officeList, ""), list, true},
 		"a group whose name the plan did not know": {
 			"", late("admin") + policyWith(strings.Replace(admin, "admin", "(terraform_data.late.output)", 1)), group, false,
 		},
@@ -71,6 +67,25 @@ func TestAGroupThatLosesItsMembersArgumentKeepsItsVMs(t *testing.T) {
 	w.isIn("a", "db")
 }
 
+func TestAVMIsUpdatedThoughAGroupThatItLeavesGoesMeanwhile(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateGroup(t.Context(), client.GroupSpec{Name: "g"}))
+	w.apply(vmWith("a", `groups = ["g"]`))
+	deleteGroup := sync.OnceFunc(func() {
+		must(w.Change(t.Context(), []client.Edit{{RemoveMember: &client.Member{Group: "g", VM: "a"}}, {DeleteGroup: "g"}}))
+	})
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			if isWrite(r) {
+				deleteGroup()
+			}
+			return next.RoundTrip(r)
+		})
+	})
+	w.apply(vmWith("a", ""))
+	w.isIn("a", "default")
+}
+
 func TestALastingRuleBesideItsTimedTwinFailsThePlan(t *testing.T) {
 	w := newWorkspace(t)
 	timed := `"` + sshRule + ` until ` + time.Now().Add(time.Hour).UTC().Format(time.RFC3339) + `" = ""`
@@ -80,7 +95,7 @@ func TestALastingRuleBesideItsTimedTwinFailsThePlan(t *testing.T) {
 
 func TestAPolicyIsImportedByAnAddressList(t *testing.T) {
 	w := newWorkspace(t)
-	config := policyAndLists("", officeList)
+	config := policyWithLists(officeList, "")
 	w.apply(config)
 	check(os.Remove(filepath.Join(w.dir, "terraform.tfstate")))
 	w.fails("plan", config, "as @office")

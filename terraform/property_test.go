@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
@@ -76,13 +80,31 @@ func (d drawer) editByHand(w *workspace) {
 
 // attributes are those of a resource of any kind, in a plan or a state.
 type attributes struct {
-	ID, Name, Description, VM string
-	CPUs                      int
-	Stopped                   bool
-	Groups                    []string
-	Labels, Rules, Blocks     map[string]string
-	SetID                     string   `json:"set_id"`
-	Outside                   []string `json:"rules_outside_set"`
+	ID, Name, Description, VM      string
+	CPUs                           int
+	Stopped                        bool
+	Groups, Members                []string
+	Labels, Rules, Blocks, Entries map[string]string
+	Every                          string                `json:"snapshot_every"`
+	Keep                           int                   `json:"snapshot_keep"`
+	Lists                          map[string]attributes `json:"address_lists"`
+	PolicyGroups                   map[string]attributes `json:"-"`
+	SetID                          string                `json:"set_id"`
+	Outside                        []string              `json:"rules_outside_set"`
+}
+
+// UnmarshalJSON tells a policy's groups from a VM's.
+func (a *attributes) UnmarshalJSON(data []byte) error {
+	type plain attributes
+	var policy struct{ Groups map[string]attributes }
+	if json.Unmarshal(data, &policy) != nil || policy.Groups == nil {
+		return json.Unmarshal(data, (*plain)(a))
+	}
+	a.PolicyGroups = policy.Groups
+	return json.Unmarshal(data, &struct {
+		*plain
+		Groups any
+	}{plain: (*plain)(a)})
 }
 
 func (w *workspace) stored() map[string]attributes {
@@ -119,6 +141,21 @@ func (ids idsByName) factsOf(kind string, a attributes) facts {
 		add("stopped", a.Stopped)
 	case kind == "palisade_floating_address":
 		add("vm", id(a.VM))
+	case kind == "palisade_policy":
+		return ids.policyFacts(a)
+	case kind == "palisade_address_list":
+		add("description", a.Description)
+	case kind == "palisade_range":
+		add("range", true)
+	}
+	if a.Every != "" {
+		add("label "+everyLabel, secondsIn(types.StringValue(a.Every)))
+	}
+	if a.Keep != 0 && a.Keep != defaultKeep {
+		add("label "+keepLabel, a.Keep)
+	}
+	for entry := range a.Entries {
+		add("entry "+entry, true)
 	}
 	for _, group := range a.Groups {
 		add("in "+id(group), true)
@@ -161,6 +198,16 @@ func (w *workspace) picture() (facts, idsByName) {
 	for _, b := range must(client.All(w.Blocks(ctx, client.BlockFilter{}))) {
 		add("palisade_blocklist", attributes{SetID: string(b.Set), Blocks: map[string]string{b.CIDR: *cmp.Or(b.Description, new(""))}})
 	}
+	for _, brief := range must(client.All(w.AddressLists(ctx, ""))) {
+		entries := map[string]string{}
+		for _, entry := range must(w.AddressList(ctx, brief.Name)).Entries {
+			entries[entry] = ""
+		}
+		add("palisade_address_list", attributes{ID: brief.Name, Description: brief.Description, Entries: entries})
+	}
+	for _, network := range must(w.Get(ctx)).Ranges {
+		add("palisade_range", attributes{ID: network})
+	}
 	return all, ids
 }
 
@@ -178,7 +225,12 @@ func (all facts) follow(c shownChange, after attributes, idsBefore, idsAfter ids
 	before, destroys := c.Change.Before, slices.Contains(c.Change.Actions, "delete")
 	if destroys {
 		maps.DeleteFunc(before.Rules, func(line, _ string) bool { return slices.Contains(before.Outside, line) }) // The plan warns that they stay.
-		maps.DeleteFunc(all, func(f fact, _ string) bool { return f.object == before.ID && c.Type == "palisade_vm" })
+		maps.DeleteFunc(all, func(f fact, _ string) bool {
+			return f.object == before.ID && (c.Type == "palisade_vm" || c.Type == "palisade_address_list")
+		})
+	}
+	if before.Every != "" && after.Every == "" {
+		delete(all, fact{before.ID, "label " + keepLabel})
 	}
 	was, will := idsBefore.factsOf(c.Type, before), idsAfter.factsOf(c.Type, after)
 	for f := range was {
@@ -204,43 +256,130 @@ func (all facts) beyond(others facts) (lines []string) {
 	return lines
 }
 
-func TestAnApplyDoesAllThatItsPlanShowedAndNoMore(t *testing.T) {
-	const steps = 10
-	for seed := range *seeds {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			w, d := newWorkspace(t), drawer{rand.New(rand.NewPCG(seed, 0))}
-			w.tofu("apply") // for an empty state
-			config := make([]string, len(drawnResources))
-			for step := range steps {
-				args := []string{"plan", "-out=saved"}
-				for i, which := range drawnResources {
-					if step == 0 || d.IntN(2) == 0 {
-						config[i] = d.resource(which)
-					}
-					if d.IntN(8) == 0 && !strings.HasPrefix(which, "group") && which != "blocklist.b" { // A group that is in use cannot go, and a list is never replaced.
-						args = append(args, "-replace=palisade_"+which)
-					}
-				}
-				w.write(strings.Join(config, ""))
-				d.editByHand(w)
-				text := w.tofu(args...)
-				var plan struct {
-					Changes []shownChange `json:"resource_changes"`
-				}
-				check(json.Unmarshal(must(w.command("show", "-json", "saved").Output()), &plan))
-				d.editByHand(w)
-				shown, idsBefore := w.picture()
-				w.tofu("apply", "saved")
-				made, idsAfter := w.picture()
-				for _, c := range plan.Changes {
-					if c.Change.Actions[0] != "no-op" {
-						shown.follow(c, w.stored()[c.Address], idsBefore, idsAfter)
-					}
-				}
-				if !maps.Equal(shown, made) {
-					t.Fatalf("step %d: only the cluster has %q, and only the plan gives %q:\n%s", step, made.beyond(shown), shown.beyond(made), text)
-				}
+// history is one workspace through drawn plans, changes by hand, interrupts and corrections of the date.
+type history struct {
+	*workspace
+	drawer
+	stage
+	cutter
+	withPolicy bool
+	config     []string
+}
+
+func newHistory(t *testing.T, seed uint64, withPolicy bool) *history {
+	h := &history{workspace: newWorkspace(t), drawer: drawer{rand.New(rand.NewPCG(seed, 0))}, withPolicy: withPolicy}
+	h.reroute(func(next http.RoundTripper) http.RoundTripper { return h.cutter.through(h.stage.through(next)) })
+	h.tofu("apply") // for an empty state
+	// With all traffic blocked, no plan fails for a leak.
+	everything := client.BlockList{Blocks: []client.Block{{CIDR: "0.0.0.0/0"}}, By: client.RoleOperator, CoverOwnVMs: true}
+	must(h.Change(t.Context(), []client.Edit{{AddBlocks: &client.AddBlocks{BlockList: everything}}}))
+	if withPolicy {
+		must(h.Change(t.Context(), []client.Edit{{AddRange: vmRange}}))
+	}
+	return h
+}
+
+func (h *history) meddle() {
+	if h.withPolicy {
+		h.editPolicyByHand(h.workspace)
+	} else {
+		h.editByHand(h.workspace)
+	}
+	h.offset.Add(int64(h.IntN(7) - 3))
+}
+
+// plan draws until a configuration is not one that a policy refuses by design.
+func (h *history) plan() (text string) {
+	resources, draw := drawnResources, h.resource
+	if h.withPolicy {
+		resources, draw = drawnWithPolicy, h.resourceWithPolicy
+	}
+	for {
+		args, isFirst := []string{"plan", "-out=saved"}, h.config == nil
+		if isFirst {
+			h.config = make([]string, len(resources))
+		}
+		for i, which := range resources {
+			if isFirst || h.IntN(2) == 0 {
+				h.config[i] = draw(which)
 			}
-		})
+			if kind, _, _ := strings.Cut(which, "."); h.IntN(8) == 0 && kind != "group" && kind != "blocklist" && kind != "policy" { // A group that is in use cannot go, and the others are never replaced.
+				args = append(args, "-replace=palisade_"+which)
+			}
+		}
+		h.write(strings.Join(h.config, ""))
+		h.meddle()
+		out, err := h.command(args...).CombinedOutput()
+		if err == nil {
+			return string(out)
+		}
+		if !isAnyOf(out, "which the policy does not list", "loses its members argument, which removes no VM, and") {
+			h.t.Fatalf("the plan ends with %v:\n%s", err, out)
+		}
+	}
+}
+
+// applySaved lets a policy or a list refuse a plan that has been overtaken. The state then says which resources were applied.
+func (h *history) applySaved(text string) (whole bool) {
+	var plan struct {
+		Changes []shownChange `json:"resource_changes"`
+	}
+	check(json.Unmarshal(must(h.command("show", "-json", "saved").Output()), &plan))
+	h.meddle()
+	shown, idsBefore := h.picture()
+	out, err := h.command("apply", "saved").CombinedOutput()
+	if err != nil && (!h.withPolicy || !isAnyOf(out, "nothing was applied", "taken_over", "which the policy does not list")) {
+		h.t.Fatalf("the apply ends with %v:\n%s\n%s", err, text, out)
+	}
+	made, idsAfter := h.picture()
+	for _, c := range slices.Backward(plan.Changes) { // A policy follows its VMs.
+		after := h.stored()[c.Address]
+		if c.Change.Actions[0] == "no-op" || err != nil && reflect.DeepEqual(after, c.Change.Before) {
+			continue
+		}
+		if taken := shown.followPolicy(&c.Change.Before, after, idsBefore); taken != nil {
+			h.says(text, append(taken, "takes over")...)
+		}
+		shown.follow(c, after, idsBefore, idsAfter)
+	}
+	if !maps.Equal(shown, made) {
+		h.t.Fatalf("only the cluster has %q, and only the plan gives %q:\n%s\n%s", made.beyond(shown), shown.beyond(made), text, out)
+	}
+	return err == nil
+}
+
+// interrupt cuts an apply short. The next finishes it, and the call that was cut does nothing if it arrives after that.
+func (h *history) interrupt() {
+	deliver := h.cutter.apply(h.workspace, strings.Join(h.config, ""), 1+h.IntN(3), h.IntN(2) == 0)
+	h.tofu("apply")
+	if before, _ := h.picture(); deliver != nil {
+		deliver()
+		if after, _ := h.picture(); !maps.Equal(before, after) {
+			h.t.Fatalf("a late call has made %q, and ended %q", after.beyond(before), before.beyond(after))
+		}
+	}
+}
+
+func TestAnApplyDoesAllThatItsPlanShowedAndNoMore(t *testing.T) {
+	const steps, interruptEvery = 10, 4
+	for seed := range *seeds {
+		for name, withPolicy := range map[string]bool{"separate": false, "policy": true} {
+			t.Run(fmt.Sprint("seed ", seed, " ", name), func(t *testing.T) {
+				h := newHistory(t, seed, withPolicy)
+				for applied := 0; applied < steps; {
+					if !h.applySaved(h.plan()) {
+						continue
+					}
+					if applied++; withPolicy && applied%interruptEvery == 0 {
+						h.plan()
+						h.interrupt()
+					}
+				}
+				h.tofu("destroy")
+				if left := must(h.Get(t.Context())); left.Usage.VMs+left.Usage.Floating > 0 || slices.ContainsFunc(left.Ranges, func(r string) bool { return r != vmRange }) {
+					t.Errorf("a destroy leaves %+v, with the ranges %v", left.Usage, left.Ranges)
+				}
+			})
+		}
 	}
 }

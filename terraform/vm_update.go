@@ -50,7 +50,13 @@ func (v *vm) update(ctx context.Context, c *call, was *vm) error {
 	if touched != nil {
 		was.Unsettled = setOf(touched) // for the state, should the change fail
 	}
-	if err = c.change(ctx, append(edits, memberships...)...); err == nil {
+	err = c.change(ctx, append(edits, memberships...)...)
+	if isMissing(err) && !mayBeMade(err) && touched != nil { // A policy of the same apply may have deleted a group that the VM was to leave.
+		if rest, again := v.regroup(ctx, c, was); again == nil && len(rest) < len(memberships) {
+			return v.update(ctx, c, was)
+		}
+	}
+	if err == nil {
 		v.observe(ctx, c)
 	}
 	return err
