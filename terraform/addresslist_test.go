@@ -111,15 +111,15 @@ func TestAPolicyChangesAListAndItsRuleAtOnce(t *testing.T) {
 	w.tofu("destroy")
 }
 
-func TestAPlanWarnsIfANewEntryCanMeetAnOldRule(t *testing.T) {
+func TestAPlanFailsIfANewEntryCanMeetAnOldRule(t *testing.T) {
 	w := newWorkspace(t)
 	config := func(ports string, entries ...string) string {
 		return vmWith("db", "groups = [palisade_group.admin.id]") + groupWith("admin", strings.Replace(fromList, "22", ports, 1)) + listWith("office", entries...)
 	}
 	w.apply(config("22-23", "192.0.2.0/24"))
-	for after, warns := range map[string]bool{config("23", "192.0.2.0/24", "198.51.100.7"): true, config("22-24", "192.0.2.0/24", "198.51.100.7"): false, config("23", "192.0.2.0/25"): false} {
+	for after, fails := range map[string]bool{config("23", "192.0.2.0/24", "198.51.100.7"): true, config("22-24", "192.0.2.0/24", "198.51.100.7"): false, config("23", "192.0.2.0/25"): false} {
 		w.write(after)
-		if out := w.tofu("plan"); strings.Contains(out, leaks) != warns {
+		if out := w.planOrLeak(); strings.Contains(out, leaks) != fails {
 			t.Errorf("for %s\nthe plan is:\n%s", after, out)
 		}
 	}

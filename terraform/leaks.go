@@ -23,13 +23,13 @@ type leak struct {
 	early, late int
 }
 
-// findLeak looks at the flows that the last step bears on. The others were judged as their steps were planned.
-func findLeak(start *tenantPicture, steps []step, r reading) *leak {
-	t, last := newTimeline(start, steps, r), len(steps)-1
-	ends := append(t.distinctVMs(last), nil) // the outside
+// findLeakAt looks at the flows that one of the steps bears on.
+func findLeakAt(start *tenantPicture, steps []step, at int, r reading) *leak {
+	t := newTimeline(start, steps, r)
+	ends := append(t.distinctVMs(at), nil) // the outside
 	touched := map[*endpoint]bool{}
 	for _, e := range ends {
-		touched[e] = e != nil && (steps[last].Blocks != nil || steps[last].Renames != nil || steps[last].Range != nil || t.touches(last, e))
+		touched[e] = e != nil && (steps[at].Blocks != nil || steps[at].Renames != nil || steps[at].Range != nil || t.touches(at, e))
 	}
 	for _, from := range ends {
 		for _, to := range ends {
@@ -77,8 +77,8 @@ func (t *timeline) rulesOf(e *endpoint) iter.Seq2[condition, held[peerRule]] {
 	}
 }
 
-// distinctVMs keeps two of the VMs that every rule, block and range treats alike, since they may call each other. It keeps the VM of the last step.
-func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
+// distinctVMs keeps two of the VMs that every rule, block and range treats alike, since they may call each other. It keeps the VM of the step that is judged.
+func (t *timeline) distinctVMs(judged int) (kept []*endpoint) {
 	networks := map[policy.Prefix]bool{}
 	for _, rules := range t.rules {
 		for _, r := range rules {
@@ -102,7 +102,7 @@ func (t *timeline) distinctVMs(last int) (kept []*endpoint) {
 		kind := fmt.Appendln(nil, e.address == 0, e.address.Network(bits), e.isNew, e.made, e.called)
 		for _, member := range e.groups {
 			c := member.condition
-			if c.phase != always && c.step != last && t.steps[c.step].VM != nil {
+			if c.phase != always && c.step != judged && t.steps[c.step].VM != nil {
 				c.step = -1 // Each VM's own step is as good as another's.
 			}
 			kind = fmt.Appendln(kind, member.key, c)
@@ -160,6 +160,13 @@ type way struct {
 	needs []condition
 }
 
+// settles reports whether all that is unsure of another way is so if this one is.
+func (w way) settles(other way) bool {
+	return !slices.ContainsFunc(other.needs, func(c condition) bool {
+		return c.unsure && (c.guess.of == nil || !slices.ContainsFunc(w.needs, func(own condition) bool { return own.guess == c.guess }))
+	})
+}
+
 // ways returns those of one end's rules. The outside needs none, but no range may hide it, and it may need a floating address to call.
 func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all []way) {
 	if self == nil && d == policy.Ingress {
@@ -175,7 +182,10 @@ func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all
 	}
 	for member, r := range t.rulesOf(self) {
 		f, sure, possible := t.matched(r.key.Rule, peer)
-		f[3].hi = apiName - 1
+		f[3].hi, member = apiName-1, member.about(self)
+		if r.mayLast && t.reading == asNew && peer != nil && peer.isNew && !self.isNew {
+			r.condition = condition{}
+		}
 		switch {
 		case r.key.Direction != d:
 		case (r.key.list != "" || r.key.names != "") && peer != nil: // Neither holds a VM.
@@ -192,12 +202,12 @@ func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all
 			}
 		case r.key.peer == "" || r.key.peer == anyPeer:
 			if possible {
-				all = append(all, way{f, []condition{member, r.condition, {unsure: !sure}}})
+				all = append(all, way{f, []condition{member, r.condition, {unsure: !sure, guess: guess{of: peer, network: r.key.CIDR}}}})
 			}
 		case peer != nil:
 			for _, isPeer := range peer.groups {
 				if t.mayBe(isPeer.key, r.key.peer) {
-					all = append(all, way{f, []condition{member, r.condition, isPeer.condition}})
+					all = append(all, way{f, []condition{member, r.condition, isPeer.about(peer)}})
 				}
 			}
 		}
@@ -246,6 +256,7 @@ func order(needs []condition) (early, late int, between bool) {
 func (t *timeline) leakBetween(from, to *endpoint) *leak {
 	var ways []way
 	var v verdicts
+	var unsureAfter []int // the ways that the end has, if a value turns out so
 	ingress := t.ways(to, policy.Ingress, from)
 	for _, out := range t.ways(from, policy.Egress, to) {
 		for _, in := range ingress {
@@ -258,13 +269,17 @@ func (t *timeline) leakBetween(from, to *endpoint) *leak {
 			if !slices.ContainsFunc(w.needs, func(c condition) bool { return c.phase == afterStep }) {
 				v[allowedBefore] = append(v[allowedBefore], f)
 			}
-			if !t.partialBlocks && !slices.ContainsFunc(w.needs, func(c condition) bool { return c.phase == beforeStep || c.unsure }) {
+			switch {
+			case t.partialBlocks || slices.ContainsFunc(w.needs, func(c condition) bool { return c.phase == beforeStep }):
+			case slices.ContainsFunc(w.needs, func(c condition) bool { return c.unsure }):
+				unsureAfter = append(unsureAfter, len(ways)-1)
+			default:
 				v[allowedAfter] = append(v[allowedAfter], f)
 			}
 		}
 	}
 	blocksRead := false
-	for _, w := range ways {
+	for i, w := range ways {
 		for blocks := blockedBefore; blocks <= blockedAfter; blocks++ {
 			phase := beforeStep + phase(blocks-blockedBefore)
 			if t.blockStep < 0 {
@@ -279,10 +294,16 @@ func (t *timeline) leakBetween(from, to *endpoint) *leak {
 				v[blockedBefore], perhapsBefore = t.blocked(t.oldBlocks, from, to)
 				v[blockedAfter], perhapsAfter = t.blocked(t.newBlocks, from, to)
 				if blocksRead = true; slices.ContainsFunc(perhapsAfter, func(b policy.Block) bool { return !slices.Contains(perhapsBefore, b) }) {
-					v[allowedAfter] = nil
+					v[allowedAfter], unsureAfter = nil, nil
 				}
 			}
-			if f, found := v.search(w.flows, blocks); found {
+			given := v
+			for _, other := range unsureAfter { // It only appends past the end of what v has.
+				if other == i || w.settles(ways[other]) {
+					given[allowedAfter] = append(given[allowedAfter], ways[other].flows)
+				}
+			}
+			if f, found := given.search(w.flows, blocks); found {
 				return &leak{t.describeFlow(f, from, to), early, late}
 			}
 		}

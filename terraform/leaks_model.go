@@ -32,6 +32,25 @@ type condition struct {
 	unsure bool
 	// ofLife says that it changes only because its VM is made or deleted.
 	ofLife bool
+	// mayLast marks a rule whose step has rules that are not known yet.
+	mayLast bool
+	// guess names what is unsure, if other conditions may rest on the same.
+	guess guess
+}
+
+// guess is that a VM turns out to be in a group, or in a network.
+type guess struct {
+	of      *endpoint
+	group   client.GroupID
+	network policy.Prefix
+}
+
+// about says whose membership it is. That is left out until a flow needs it, so that VMs can be alike.
+func (c condition) about(e *endpoint) condition {
+	if c.guess.group != "" {
+		c.guess.of = e
+	}
+	return c
 }
 
 // held is one way in which a rule or a membership holds. It may have several.
@@ -44,7 +63,8 @@ type held[K comparable] struct {
 type reading int
 
 const (
-	// asNew takes it for one that the plan makes, as it nearly always is.
+	// asNew takes it for one that the plan makes, as it nearly always is. It also lets a new VM reach what a rule allows that may last:
+	// rules are mostly unknown because they name a new VM's address, and then no way of applying them comes before that VM.
 	asNew reading = iota
 	asAny
 )
@@ -188,7 +208,7 @@ func (t *timeline) layRules() {
 	}
 	for i, s := range t.steps {
 		for _, ref := range s.Emptied {
-			until[t.group(ref)] = condition{phase: beforeStep, step: i}
+			until[t.group(ref)] = condition{phase: beforeStep, step: i, mayLast: s.Rules[ref].Partial}
 		}
 		for ref, rules := range s.Rules {
 			g := t.group(ref)
@@ -303,12 +323,12 @@ func (t *timeline) layMembers(stepOf map[client.VMID]int) {
 		ofLife := e.isNew || e.deleted
 		if hasStep && !e.deleted {
 			for _, g := range t.steps[i].VM.Groups {
-				wanted = append(wanted, held[client.GroupID]{t.group(g), condition{afterStep, i, g == "", ofLife}})
+				wanted = append(wanted, held[client.GroupID]{t.group(g), condition{phase: afterStep, step: i, unsure: g == "", ofLife: ofLife}})
 			}
 		}
 		for _, p := range policies {
 			if _, listed := slices.BinarySearch(p.members.Known, v); listed || p.members.Partial && !e.deleted && (e.made || t.reading == asAny) {
-				wanted = append(wanted, held[client.GroupID]{p.group, condition{phase: afterStep, step: p.step, unsure: !listed}})
+				wanted = append(wanted, held[client.GroupID]{p.group, condition{phase: afterStep, step: p.step, unsure: !listed, guess: guess{group: p.group}}})
 			}
 		}
 		e.groups = lay(start[v], func(g client.GroupID) condition {

@@ -11,7 +11,7 @@ import (
 const unchecked = "cannot be checked in full for leaks"
 
 // Each plan is one that is more than updates of known values.
-func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
+func TestAPlanFailsForEachKindOfLeak(t *testing.T) {
 	const (
 		world, office = `"ingress udp/22 from 0.0.0.0/0" = ""`, `"ingress udp/22 from 192.0.2.0/24" = ""`
 		calls, hears  = `"egress udp/22 to g" = ""`, `"ingress udp/22 from g" = ""`
@@ -30,11 +30,12 @@ func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
 	pair, db := bare("g")+vmWith("a", inG)+vmWith("b", inG), vmWith("db", noGroups)
 	twoGroups := bare("g") + bare("h") + vmWith("a", inG) + vmWith("b", inH)
 	const toAll, fromAll = `"egress udp/22 to 0.0.0.0/0" = ""`, world
+	const fromBastion = `"ingress tcp/22 from ${palisade_vm.bastion.address}" = ""`
 	const hearsWeb = `db = { members = [palisade_vm.db.id], rules = { "ingress udp/22 from web" = "" } }` + "\n"
 
 	for name, c := range map[string]struct {
 		before, taint string
-		// after has the warning of each plan that is made from there.
+		// after has the verdict on each plan that is made from there.
 		after map[string]string
 	}{
 		"rules that pass to another resource": {pair + rules("r", "g.id", calls), "", map[string]string{
@@ -78,6 +79,19 @@ func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
 		"an old member that is known late": {db + vmWith("a", "") + policyWith(hearsWeb+"web = { members = [] }"), "", map[string]string{
 			db + vmWith("a", noGroups) + lateValue("palisade_vm.a.id") + policyWith(hearsWeb+"web = { members = [terraform_data.late.output] }"): unchecked,
 		}},
+		"a first apply with a list of blocks": {"", "", map[string]string{
+			db + policyWith("db = { members = [palisade_vm.db.id], rules = { "+world+" } }") + blocksOf("egress tcp/25"): "",
+			db + policyWith("db = { members = [palisade_vm.db.id], rules = { "+world+" } }") + blocksOf("192.0.2.1"):     leaks,
+			groupWith("g", world) + vmWith("a", inG) + blocksOf("egress tcp/25"):                                         unchecked,
+		}},
+		"a new member beside a list that changes": {listWith("office", "192.0.2.0/25") + policyWith("db = { members = [], rules = { "+fromList+" } }"), "", map[string]string{
+			db + listWith("office", "192.0.2.0/24") + policyWith("db = { members = [palisade_vm.db.id], rules = { "+fromList+" } }"): "",
+			db + listWith("office", "192.0.2.0/26") + policyWith("db = { members = [palisade_vm.db.id], rules = { "+fromList+" } }"): leaks,
+		}},
+		"rules that name a new VM's address": {groupWith("g", world) + vmWith("a", inG), "", map[string]string{
+			groupWith("g", world+"\n"+fromBastion) + vmWith("a", inG) + vmWith("bastion", ""):         unchecked,
+			groupWith("g", fromBastion) + vmWith("a", inG) + vmWith("bastion", "") + vmWith("b", inG): leaks,
+		}},
 		"a block of a new VM's network": {groupWith("g", calls+", "+hears), "", map[string]string{
 			groupWith("g", calls+", "+hears) + vmWith("a", inG) + vmWith("b", inG) + strings.Replace(blocksOf("10.0.0.0/8"), "{", "{\n cover_own_vms = true", 1): leaks,
 		}},
@@ -111,8 +125,8 @@ func TestAPlanWarnsOfEachKindOfLeak(t *testing.T) {
 					if !refresh && c.taint == "" {
 						continue
 					}
-					if out := w.tofu("plan", fmt.Sprint("-refresh=", refresh)); !strings.Contains(out, want) || want == "" && (strings.Contains(out, leaks) || strings.Contains(out, unchecked)) {
-						t.Errorf("for %s\nthe plan should warn %q, and is:\n%s", config, want, out)
+					if out := w.planOrLeak(fmt.Sprint("-refresh=", refresh)); !strings.Contains(out, want) || want == "" && (strings.Contains(out, leaks) || strings.Contains(out, unchecked)) {
+						t.Errorf("for %s\nthe plan should say %q, and is:\n%s", config, want, out)
 					}
 				}
 			}
@@ -129,14 +143,14 @@ func TestATokenThatIsLimitedToGroupsCanPlanSeveralChanges(t *testing.T) {
 }
 
 // Such a resource is tainted, and its state has no id.
-func TestAPlanWarnsOfALeakThroughWhatAnUnansweredCreateMade(t *testing.T) {
+func TestAPlanFailsForALeakThroughWhatAnUnansweredCreateMade(t *testing.T) {
 	const world, office = `"ingress udp/22 from 0.0.0.0/0" = ""`, `"ingress udp/22 from 192.0.2.0/24" = ""`
 	w := newWorkspace(t)
 	w.apply(groupWith("g", office))
 	w.interrupter()(groupWith("g", office)+vmWith("a", "groups = [palisade_group.g.id]"), 1, false)
 	for _, successor := range []string{vmCalled("a", "b", noGroups), ""} {
 		w.write(groupWith("g", world) + successor)
-		if out := w.tofu("plan"); !strings.Contains(out, leaks) {
+		if out := w.planOrLeak(); !strings.Contains(out, leaks) {
 			t.Errorf("with %q, the plan is:\n%s", successor, out)
 		}
 	}

@@ -2,11 +2,8 @@ package main
 
 import (
 	"cmp"
-	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
@@ -22,6 +19,8 @@ type step struct {
 	What string
 	// Resource is the same each time that Terraform plans one resource. It is empty if the step ends nothing, and so may be counted twice.
 	Resource string `json:",omitempty"`
+	// By is the process that planned it.
+	By int
 	// Emptied groups lose their rules, but for those that the Rules of any step give them.
 	Rules   map[client.GroupID]stepList[client.Rule] `json:",omitempty"`
 	Emptied []client.GroupID                         `json:",omitempty"`
@@ -41,6 +40,7 @@ type step struct {
 func (s step) hasUnknownReference() bool {
 	_, ofUnknown := s.Rules[""]
 	return ofUnknown || s.VM != nil && slices.Contains(s.VM.Groups, "") || s.Floating != nil && s.Floating.ToUnknown ||
+		slices.ContainsFunc(slices.Collect(maps.Values(s.Rules)), func(rules stepList[client.Rule]) bool { return rules.Partial }) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(s.Members)), func(members stepList[client.VMID]) bool { return members.Partial })
 }
 
@@ -173,7 +173,9 @@ func (f *floatingAddress) steps(was *floatingAddress, _ string) []step {
 // steps ends nothing in a group that the policy takes over, since it would refuse to.
 func (p *groupPolicy) steps(was *groupPolicy, _ string) []step {
 	made := step{What: "the palisade_policy", Rules: map[client.GroupID]stepList[client.Rule]{}, Members: map[client.GroupID]stepList[client.VMID]{}}
-	p = cmp.Or(p, &groupPolicy{})
+	if p == nil {
+		p, made.What = &groupPolicy{}, "the destroy of "+made.What
+	}
 	groups, unknown := p.groups(), p.Groups.IsUnknown()
 	for key, g := range cmp.Or(was, &groupPolicy{}).groups() {
 		made.Resource, made.Emptied = was.SetID.ValueString(), append(made.Emptied, client.GroupID(key))
@@ -238,6 +240,9 @@ func (r *ownRange) steps(was *ownRange, _ string) []step {
 
 func (l *blocklist) steps(was *blocklist, _ string) []step {
 	made := step{What: "the palisade_blocklist"}
+	if l == nil {
+		made.What = "the destroy of " + made.What
+	}
 	for _, s := range cmp.Or(l, was).sets() {
 		if l == nil {
 			s.lines = types.MapNull(types.StringType)
@@ -249,68 +254,4 @@ func (l *blocklist) steps(was *blocklist, _ string) []step {
 
 func (*formerBlocks) steps(was *formerBlocks, _ string) []step {
 	return []step{{What: "the palisade_blocks", Blocks: []stepBlocks{{BlockList: was.set().list(nil)}}}}
-}
-
-// warnOfLeak logs a step, and warns if it and those before it could let a packet through that both ends of the plan deny. It does so once for each reading.
-// The resource that is planned last sees them all.
-func warnOfLeak(ctx context.Context, c *call, s step) (err error) {
-	l := &c.planLog
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.applying {
-		return nil
-	}
-	if err := l.add(planEntry{Step: &s}); err != nil || l.warned[asNew] || len(l.steps) < 2 {
-		return err
-	}
-	if l.start == nil {
-		start, err := pictureOf(ctx, c.connection)
-		if err != nil {
-			return err
-		}
-		if start.blocks, err = client.All(c.Blocks(ctx, client.BlockFilter{})); err != nil {
-			return err
-		}
-		if err := start.readLists(ctx, c.connection, func(*client.AddressList) bool { return true }); err != nil {
-			return err
-		}
-		tenant, err := c.Get(ctx)
-		if err != nil {
-			return err
-		}
-		start.ranges, l.start = prefixesOf(tenant.Ranges), start
-	}
-	summary, caveat, r := "This plan can let through what both configurations deny", "", asNew
-	found := findLeak(l.start, l.steps, r)
-	if found == nil && !l.warned[asAny] && slices.ContainsFunc(l.steps, step.hasUnknownReference) {
-		summary, r = "This plan cannot be checked in full for leaks", asAny
-		caveat = "It refers to a group or a VM that is not known until the apply. If each such reference is only to one that this plan makes, nothing is amiss. Otherwise the following may be true.\n\n"
-		found = findLeak(l.start, l.steps, r)
-	}
-	if found == nil {
-		return nil
-	}
-	early, late := l.steps[found.early], l.steps[found.late]
-	advice := "Keep the groups with their rules and members in one palisade_policy, which applies them as one change, and give their VMs groups = []."
-	if len(early.Lists)+len(late.Lists) > 0 {
-		advice = "Keep the address lists with the groups, rules and members in one palisade_policy, which applies them as one change."
-	}
-	if early.isBeyondPolicies() || late.isBeyondPolicies() {
-		advice = "A palisade_policy applies rules and members as one change, but has no blocks, ranges or addresses."
-	}
-	c.warn(summary,
-		"%[5]sTerraform applies each resource as a change of its own. If it applies %[1]s before %s, then %s can pass in between, and goes on passing if the apply fails there.\n\n"+
-			"%s For this plan, apply %[2]s first, with -target. The provider is not told of the order that depends_on gives, and assumes the worst of a value that is not known yet.",
-		l.start.withNames(early.What), l.start.withNames(late.What), found.flow, advice, caveat)
-	return l.add(planEntry{Warned: &r})
-}
-
-// withNames puts a group's name in place of its id at the end of a text.
-func (t *tenantPicture) withNames(what string) string {
-	for _, g := range slices.Sorted(maps.Keys(t.nameOf)) {
-		if rest, names := strings.CutSuffix(what, " "+fold.Text(g)); names {
-			return fmt.Sprint(rest, " ", t.nameOf[g])
-		}
-	}
-	return what
 }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
@@ -14,17 +16,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-func TestOnlyAPlanThatCanLeakWarns(t *testing.T) {
+func TestOnlyAPlanThatCanLeakFails(t *testing.T) {
 	w := newWorkspace(t)
 	const world, office = `"ingress udp/22 from 0.0.0.0/0" = ""`, `"ingress udp/22 from 192.0.2.0/24" = ""`
 	const joined = "groups = [palisade_group.admin.id]"
 	rest := "provider \"palisade\" {}\nprovider \"palisade\" { alias = \"other\" }" + vmWith("member", joined) + "\n"
 	base := groupWith("admin", world) + vmWith("db", noGroups)
-	w.write(rest + base)
-	if out := w.tofu("apply"); strings.Contains(out, leaks) {
-		t.Errorf("the first apply warns:\n%s", out)
-	}
-	for config, warns := range map[string]bool{
+	w.apply(rest + base)
+	for config, fails := range map[string]bool{
 		groupWith("admin", office) + vmWith("db", joined):                                                                         true,
 		groupWith("admin", office) + vmWith("db", "provider = palisade.other\n"+joined):                                           true,
 		groupWith("admin", office) + vmWith("db", noGroups) + vmWith("new", joined):                                               true,
@@ -39,11 +38,65 @@ func TestOnlyAPlanThatCanLeakWarns(t *testing.T) {
 		strings.Replace(groupWith("admin", world), `name = "admin"`, `name = "ops"`, 1) + vmWith("db", "groups = [palisade_group.admin.name]"): false,
 	} {
 		w.write(rest + config)
-		out := w.tofu("plan")
-		if strings.Contains(out, leaks) != warns || warns && !strings.Contains(out, "palisade_policy") {
+		out := w.planOrLeak()
+		if strings.Contains(out, leaks) != fails || fails && !strings.Contains(out, "palisade_policy") {
 			t.Errorf("for %s\nthe plan is:\n%s", config, out)
 		}
 	}
+}
+
+// planOrLeak requires that a plan fails if it names a leak, and only then.
+func (w *workspace) planOrLeak(args ...string) string {
+	w.t.Helper()
+	out, err := w.command(append([]string{"plan"}, args...)...).CombinedOutput()
+	if strings.Contains(string(out), leaks) != (err != nil) {
+		w.t.Fatalf("tofu plan %s: %v\n%s", args, err, out)
+	}
+	return string(out)
+}
+
+// One apply would put db in a group, and narrow that group's rule to the address of a new VM.
+func TestNoApplyJoinsAVMBeforeItHasNarrowedTheRule(t *testing.T) {
+	w := newWorkspace(t)
+	config := func(from, groups string) string {
+		return groupWith("admin", `"ingress udp/22 from `+from+`" = ""`) + vmWith("db", groups)
+	}
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "stranger"}))
+	w.apply(config("0.0.0.0/0", noGroups))
+	seen := w.watch(func() any { return must(w.Explain(t.Context(), "stranger", "db", "udp/22")).Allowed })
+	after := config("${palisade_vm.bastion.address}", "groups = [palisade_group.admin.id]") + vmWith("bastion", "")
+	w.fails("apply", after, leaks, "udp/22", "Apply the palisade_rules of group admin first, with -target")
+	w.isIn("db")
+	w.tofu("apply", "-target=palisade_rules.admin")
+	w.apply(after)
+	if slices.Contains(seen(), true) {
+		t.Errorf("a stranger was allowed %v", seen())
+	}
+	w.reaches("bastion", "db", "udp/22", true)
+	w.reaches("stranger", "db", "udp/22", false)
+}
+
+// A rule passes from g to h, and a VM joins both. Without h's step, which waits for a slow refresh, that would leak.
+func TestAPlanDoesNotFailForAFlowThatItsLastStepAllows(t *testing.T) {
+	w := newWorkspace(t)
+	const world = `"ingress udp/22 from 0.0.0.0/0" = ""`
+	config := func(g, h, groups string) string {
+		return groupWith("g", g) + strings.Replace(groupWith("h", h), "rules =", "depends_on = [palisade_vm.slow]\n rules =", 1) + vmWith("a", groups) + vmWith("slow", noGroups)
+	}
+	w.apply(config(world, "", noGroups))
+	slow := string(w.vm("slow").ID)
+	w.intercept(func(r *http.Response) {
+		if strings.HasSuffix(r.Request.URL.Path, slow) {
+			time.Sleep(planFollowsWithin + time.Second)
+		}
+	})
+	w.write(config("", world, "groups = [palisade_group.g.id, palisade_group.h.id]"))
+	w.tofu("plan")
+}
+
+// findLeak judges the last step.
+func findLeak(start *tenantPicture, steps []step, r reading) *leak {
+	return findLeakAt(start, steps, len(steps)-1, r)
 }
 
 // toyTenant is small enough to try every subset of a plan's steps on every kind of packet.
@@ -174,7 +227,7 @@ func (t toyTenant) picture() *tenantPicture {
 	return p
 }
 
-// The provider cannot tell which step is a plan's last, so it warns as soon as the steps so far can leak.
+// The provider cannot tell which step is a plan's last, so it judges each.
 func TestALeakIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 	leaking := 0
 	for seed := range uint64(3000) {

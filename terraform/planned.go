@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -25,57 +28,121 @@ type planLog struct {
 	start *tenantPicture
 	// newLists counts the creates of a blocklist that this process has planned. They have no id that would tell them apart.
 	newLists int
+	// refused says that this process has failed the plan for a leak.
+	refused                bool
+	callsBegun, callsEnded atomic.Int64
 }
 
 type planned struct {
 	claims []claim
 	steps  []step
-	warned [asAny + 1]bool
+	// planners has the process that last planned each resource which stays.
+	planners map[string]int
+	// cleared counts the first steps, among whose flows no leak was found.
+	cleared int
+	// warned says that the user knows that the plan cannot be checked in full.
+	warned bool
 }
 
-// planEntry has one field set.
+// planEntry has one field set, or any of Cleared and Warned.
 type planEntry struct {
 	Claim   *claim   `json:",omitempty"`
 	Step    *step    `json:",omitempty"`
-	Warned  *reading `json:",omitempty"`
-	Applied bool     `json:",omitempty"`
+	Cleared int      `json:",omitempty"`
+	Warned  bool     `json:",omitempty"`
+	Stays   *planner `json:",omitempty"`
+	// Outdated is a process whose steps were those of an earlier plan.
+	Outdated int  `json:",omitempty"`
+	Applied  bool `json:",omitempty"`
+}
+
+type planner struct {
+	Resource string
+	Process  int
+}
+
+// notePlan tells the two plans of a `tofu destroy` apart. The first is that of the configuration, and none of its steps will be made.
+// No plan both keeps and destroys a resource, so a process that kept one which now goes belongs to the first.
+func (l *planLog) notePlan(resource string, goes bool) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if resource == "" {
+		return nil
+	}
+	if !goes {
+		return l.write(planEntry{Stays: &planner{resource, os.Getpid()}})
+	}
+	if err := l.add(planEntry{}); err != nil {
+		return err
+	}
+	if earlier := l.planners[resource]; earlier != 0 && earlier != os.Getpid() {
+		return l.add(planEntry{Outdated: earlier})
+	}
+	return nil
+}
+
+func (l *planLog) forget(process int) {
+	maps.DeleteFunc(l.planners, func(_ string, by int) bool { return by == process })
+	for i, s := range l.steps {
+		if s.By == process {
+			l.steps[i], l.cleared = step{}, 0
+		}
+	}
 }
 
 // add logs an entry, and then reads all that is new. So of any two entries, the later one's writer sees both. The caller holds mu.
 func (l *planLog) add(entry planEntry) error {
+	if err := l.write(entry); err != nil {
+		return err
+	}
+	return l.catchUp()
+}
+
+func (l *planLog) write(entry planEntry) error {
 	line, err := json.Marshal(entry)
 	if err = errors.Join(err, l.make()); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(l.file("log"), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(l.file("log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(line)
+	return errors.Join(err, f.Close())
+}
+
+// catchUp stops at an entry that another process has yet to finish.
+func (l *planLog) catchUp() error {
+	f, err := os.Open(l.file("log"))
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if _, err := f.Write(line); err != nil {
-		return err
-	}
-	end, err := f.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return err
-	}
-	entries := json.NewDecoder(io.NewSectionReader(f, l.read, end-l.read))
-	for l.read = end; entries.More(); {
+	from := l.read
+	for entries := json.NewDecoder(io.NewSectionReader(f, from, math.MaxInt64-from)); ; l.read = from + entries.InputOffset() {
 		var e planEntry
 		switch err := entries.Decode(&e); {
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+			return nil
 		case err != nil:
 			return err
 		case e.Claim != nil:
 			l.claims = append(l.claims, *e.Claim)
 		case e.Step != nil:
 			l.steps = append(l.steps, *e.Step)
-		case e.Warned != nil:
-			l.warned[*e.Warned] = true
+		case e.Stays != nil:
+			if l.planners == nil {
+				l.planners = map[string]int{}
+			}
+			l.planners[e.Stays.Resource] = e.Stays.Process
+		case e.Outdated != 0:
+			l.forget(e.Outdated)
 		case e.Applied: // One run may go on to make another plan, as `tofu test` does.
 			l.planned, l.start = planned{}, nil
+		default:
+			l.cleared, l.warned = min(max(l.cleared, e.Cleared), len(l.steps)), l.warned || e.Warned
 		}
 	}
-	return nil
 }
 
 // beginApply comes before each write.

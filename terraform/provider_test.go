@@ -71,6 +71,8 @@ func TestTheManualsExampleIsAppliedImportedAndDestroyed(t *testing.T) {
 	w.tofu("plan", "-detailed-exitcode")
 
 	w.apply(example + blocks[2][1])
+	w.fails("destroy", example+blocks[2][1], leaks, "Apply the destroy of")
+	w.tofu("destroy", "-target=palisade_policy.main")
 	w.tofu("destroy")
 	w.isBare()
 }
@@ -201,7 +203,9 @@ func TestChangesMadeElsewhereAreUndone(t *testing.T) {
 		{AddRule: &client.AddRule{Group: "g", Rule: described}},
 		{AddMember: &client.Member{Group: "default", VM: "a"}}, {StopVM: "a"}, {DeleteVM: "b"},
 	}))
-	w.apply(config, `- "ingress any from 0.0.0.0/0"`, `"other" -> "web"`, "1 added, 2 changed, 0 destroyed")
+	w.fails("apply", config, leaks) // A new b could meet the rule that was added.
+	w.says(w.tofu("apply", "-target=palisade_rules.g"), `- "ingress any from 0.0.0.0/0"`, `"other" -> "web"`, "0 added, 1 changed, 0 destroyed")
+	w.apply(config, "1 added, 1 changed, 0 destroyed")
 	w.hasRules("g", "ingress tcp/80 from default")
 	w.reaches("b", "a", "tcp/80", true)
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -164,12 +165,16 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	if r.connection == nil {
 		return
 	}
+	defer r.planLog.noteCall()()
 	var was *M
 	if !in.State.Raw.IsNull() {
 		was = new(M)
 		// A destroy that failed has left its note in the state.
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 		r.unplanned.remove(stepsOf(nil, was, ""))
+		for _, s := range stepsOf(nil, was, "") {
+			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, r.planLog.notePlan(s.Resource, in.Plan.Raw.IsNull()))
+		}
 	}
 	if was != nil && r.isNeverReplaced() && privateText(ctx, in.Private, unansweredKey, &out.Diagnostics) != "" {
 		out.Diagnostics.AddError("This resource's last change got no answer", "Only a refresh can tell what it did, so leave out -refresh=false.")
@@ -212,6 +217,8 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	if !out.Plan.Raw.Equal(in.State.Raw) {
 		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root("tenant"), r.tenant)...)
 		r.planStep(ctx, c, &m, was, p.replaces)
+	} else {
+		report(&out.Diagnostics, "Cannot plan palisade_"+r.name, checkForLeak(ctx, c, r.unplanned.retract(stepsOf(nil, was, ""))))
 	}
 }
 
@@ -224,9 +231,7 @@ func (r *managed[M, P]) planStep(ctx context.Context, c *call, m, was *M, replac
 	if was == nil && replaces == "" {
 		steps = append(steps, r.unplanned.takeTainted(ctx)...)
 	}
-	for _, each := range steps {
-		report(c.diagnostics, "Cannot plan palisade_"+r.name, warnOfLeak(ctx, c, each))
-	}
+	report(c.diagnostics, "Cannot plan palisade_"+r.name, checkForLeak(ctx, c, steps))
 }
 
 func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, out *resource.CreateResponse) {
@@ -248,6 +253,7 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 }
 
 func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *resource.ReadResponse) {
+	defer r.planLog.noteCall()()
 	var m M
 	out.Diagnostics = r.load(ctx, in.State, out.Private, &m)
 	if out.Diagnostics.HasError() {
@@ -323,7 +329,7 @@ func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private pri
 	r.unplanned.remove(stepsOf(nil, (*M)(m), ""))
 	diagnostics.Append(migrateTenant(ctx, m.shared(), private)...)
 	tenant := m.shared().Tenant.ValueString()
-	if tenant != "" && tenant != r.tenant {
+	if tenant != "" && tenant != r.tenant && !slices.Contains(r.datedTenant, tenant) {
 		diagnostics.AddError("This state is another tenant's", fmt.Sprintf("The resource belongs to tenant %s, and the provider acts for %s. "+
 			"Check the config file and the token. If that tenant is gone, remove the resource from the state.", tenant, r.tenant))
 	}

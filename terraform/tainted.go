@@ -13,13 +13,15 @@ import (
 // Terraform plans a tainted resource as a create, and says nothing of the destroy that goes with it.
 // But it loads every resource just before it plans it. So one that is loaded before a create, and never planned, is tainted.
 
-// planFollowsWithin is how long Terraform may take from loading a resource to planning it. One that takes longer counts as tainted, which can only add a warning.
+// planFollowsWithin is how long Terraform may take from one call to the next that it leads to. A resource that is not planned so soon after its load counts as tainted, until it is.
 const planFollowsWithin = 2 * time.Second
 
 // unplanned has the resources of one type that Terraform has loaded, and has made no further call for.
 type unplanned struct {
 	mu        sync.Mutex
 	resources map[string]*loaded // by the Resource of their steps
+	// taken has those of them that have counted as tainted.
+	taken sync.Map
 }
 
 type loaded struct {
@@ -67,11 +69,22 @@ func (u *unplanned) takeTainted(ctx context.Context) (destroys []step) {
 		case <-ctx.Done():
 		case <-time.After(time.Until(r.at.Add(planFollowsWithin))):
 			if u.remove([]step{r.destroy}) {
+				u.taken.Store(r.destroy.Resource, true)
 				destroys = append(destroys, r.destroy)
 			}
 		}
 	}
 	return destroys
+}
+
+// retract is for a resource that is planned with no change. If it has counted as tainted, this returns an empty step to take its destroy's place.
+func (u *unplanned) retract(destroy []step) (empty []step) {
+	for _, s := range destroy {
+		if _, was := u.taken.LoadAndDelete(s.Resource); was {
+			empty = append(empty, step{Resource: s.Resource})
+		}
+	}
+	return empty
 }
 
 // loadWatcher shows each resource type the states that Terraform loads. With -refresh=false no other call has a tainted one, and the framework answers this one by itself.
