@@ -73,7 +73,7 @@ func (p *groupPolicy) takeLists(now *tenantPicture, taken map[string]string) err
 			return fmt.Errorf("address list %s is in another palisade_policy: take it out of that one, or name it in rules without listing it here. "+
 				"Import a policy that no state has, as @%[1]s", name)
 		}
-		taken["address list "+name] = string(held.ETag)
+		taken["address list "+name] = held.ETag
 		has := heldAspects(held)
 		for _, a := range has.differences(lists[name].aspects(), aspectEntry) {
 			if has[a] != "" && !lists[name].entries.IsUnknown() {
