@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -99,4 +100,7 @@ func TestATenantSeesItsKeptDisksAndItsDeletionNamesThem(t *testing.T) {
 	operator.fails("console --print -t globex", "no use for --tenant")
 	operator.fails("vm moves -t globex", "no use for --tenant")
 	operator.sees("tenant delete acme --with-vms", `^(disk d-\w+ of VM (db|gone) stays on host host-1: [^\n]*only copy[^\n]*\n){2}version`)
+	c.Set(apitest.Faults{HostsSilent: true})
+	operator.sees("host declare-off host-1", "off")
+	operator.sees("host remove host-1", `removed host-1(; it still has the kept disk d-\w+ of VM (db|gone)){2}`)
 }

@@ -82,10 +82,25 @@ func hostCommand() *cobra.Command {
 				return []any{v.Tenant, v.Name, v.ID, v.State, v.Address, v.Image}
 			})
 		}),
-		Command("remove HOST", "Forget a host that has no VMs", func(s *Session, args []string) error {
-			return s.printDone(s.Client.RemoveHost(s.Context(), client.HostID(args[0])), "removed %s", args[0])
-		}),
+		Command("remove HOST", "Forget a host that has no VMs", removeHost),
 	)
+}
+
+// removeHost names the kept disks that are forgotten with the host, since each may be the only copy of its data.
+func removeHost(s *Session, args []string) error {
+	host := client.HostID(args[0])
+	kept, err := client.All(s.Client.Disks(s.Context(), client.DiskFilter{Host: host, State: client.DiskKept}))
+	if err != nil {
+		return err
+	}
+	var forgotten strings.Builder
+	for _, d := range kept {
+		fmt.Fprintf(&forgotten, "; it still has the kept disk %s of VM %s", d.ID, cmp.Or(d.VMName, string(d.VM)))
+	}
+	if len(kept) > 0 {
+		forgotten.WriteString("; `disk list --kept` shows those again if the machine enrols anew")
+	}
+	return s.printDone(s.Client.RemoveHost(s.Context(), host), "removed %s%s", args[0], forgotten.String())
 }
 
 func poolCommand() *cobra.Command {
