@@ -5,16 +5,19 @@ GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
-	@if git cat-file -e $(COMMIT_0.5.0) 2>/dev/null; then $(MAKE) --no-print-directory bridge; else echo "This copy has no history, so bin/palisade-bridge is not built."; fi
+	@if git cat-file -e $(COMMIT_0.5.0) 2>/dev/null; then $(MAKE) --no-print-directory bridge; else echo "This copy has no history, so the bridges are not built."; fi
 
-# The bridge reads the data of releases before 0.6. See bridge/README.md.
+# The bridges read the data of earlier releases. See bridge/README.md.
 bridge:
-	CGO_ENABLED=0 bridge/go.sh build -o "$(CURDIR)/bin/" ./cmd/palisade-bridge
+	CGO_ENABLED=0 bridge/go.sh 0.5 build -o "$(CURDIR)/bin/" ./cmd/palisade-bridge
+	CGO_ENABLED=0 bridge/go.sh 0.6 build -o "$(CURDIR)/bin/palisade-bridge-0.6" ./cmd/palisade-handover
 
-# Its own tests, and those of release 0.5.0 that replay earlier releases' logs and cover what the patches touch.
+# Their own tests, and those of their releases that replay recorded logs and cover what the patches touch.
 test-bridge:
-	bridge/go.sh test ./internal/controller/home
-	bridge/go.sh test -run 'Replays|Upgrade|Formats|Trails|040|Segment|EarlierRelease|OldRelease|RecordedMaker' ./internal/controller/state ./internal/controller/consensus ./internal/core/lease
+	bridge/go.sh 0.5 test ./internal/controller/home
+	bridge/go.sh 0.5 test -run 'Replays|Upgrade|Formats|Trails|040|Segment|EarlierRelease|OldRelease|RecordedMaker' ./internal/controller/state ./internal/controller/consensus ./internal/core/lease
+	bridge/go.sh 0.6 test ./internal/controller/closing ./internal/controller/replay
+	bridge/go.sh 0.6 test -run 'Recorded|Salvage' ./internal/controller/state ./internal/controller/consensus
 
 # Each seed of these runs on one goroutine, so the race detector would only make them six times dearer.
 # They take every core, so they do not run beside the tests of clusters, which keep real time.
@@ -111,7 +114,8 @@ lint:
 	go vet ./...
 	$(GOLANGCI_LINT)
 	cd terraform && go vet ./... && $(GOLANGCI_LINT)
-	bridge/go.sh $(GOLANGCI_LINT:go=) ./cmd/... $(addprefix ./internal/controller/,consensus history home state) ./internal/core/rollout ./internal/node
+	bridge/go.sh 0.5 $(GOLANGCI_LINT:go=) ./cmd/... $(addprefix ./internal/controller/,consensus history home state) ./internal/core/rollout ./internal/node
+	bridge/go.sh 0.6 $(GOLANGCI_LINT:go=) ./cmd/... $(addprefix ./internal/controller/,consensus history home replay state state/store) ./internal/node
 
 dist:
 	packaging/dist.sh
@@ -122,7 +126,7 @@ test-dist: dist
 	packaging/test/settings.sh
 
 # It also needs all that test-qemu does, tofu, and the repository's history.
-OLD_RELEASES := 0.2.3 0.3.0 0.3.1 0.4.0 0.5.0
+OLD_RELEASES := 0.2.3 0.3.0 0.3.1 0.4.0 0.5.0 0.6.0
 test-upgrade: $(OLD_RELEASES:%=test-upgrade-%)
 test-upgrade-%: dist bin/guest.qcow2 bin/palisade_%.deb
 	OLD=$* packaging/test/upgrade.sh
@@ -148,10 +152,12 @@ COMMIT_0.3.0 := 4abb9fc
 COMMIT_0.3.1 := c68e61d
 COMMIT_0.4.0 := 33c3772b
 COMMIT_0.5.0 := c38107fe
+COMMIT_0.6.0 := 9538fb6a
+# From 0.6.0 on, a release builds its own bridge from the history.
 bin/palisade_%.deb:
 	rm -rf bin/.$* && mkdir -p bin/.$*
 	git archive $(COMMIT_$*) | tar -x -C bin/.$*
-	cd bin/.$* && sed -i 's/in amd64 arm64/in amd64/' packaging/dist.sh && packaging/dist.sh
+	cd bin/.$* && sed -i 's/in amd64 arm64/in amd64/' packaging/dist.sh && GIT_DIR=$$(git rev-parse --absolute-git-dir) packaging/dist.sh
 	[ $* \< 0.4 ] || CGO_ENABLED=0 go build -C bin/.$*/terraform -trimpath -buildvcs=false -o $(CURDIR)/bin/provider_$*/terraform-provider-palisade .
 	mv bin/.$*/dist/*.deb $@ && rm -r bin/.$*
 

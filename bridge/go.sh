@@ -1,7 +1,6 @@
 #!/bin/bash
 # Runs the go command on a bridge's source, as in `bridge/go.sh 0.5 build -o "$PWD/bin/" ./cmd/palisade-bridge`.
 set -euo pipefail
-[[ $1 == 0.* ]] || set -- 0.5 "$@"
 source=$(mktemp -d)
 trap 'rm -rf "$source"' EXIT
 "$(dirname "$0")/assemble.sh" "$1" "$source"
