@@ -110,4 +110,8 @@ unharmed "after the upgrade"
 expect "the guest's QEMU" "$(pgrep qemu-system)" "$qemu"
 acme vm reboot guest
 await guest_says "the disk says: kept"
+
+# The package's script acts only where systemd runs.
+ssh host-3 "mkdir -p /run/systemd/system && sh /var/lib/dpkg/info/palisade.prerm remove"
+expect "guests that the package's removal leaves running" "$(pgrep qemu-system || true)" ""
 echo "The rolling upgrade to $next works as written."
