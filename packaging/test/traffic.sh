@@ -68,7 +68,7 @@ stored() {
 	done | sed -E '/^(host|controller) list: .*\.(lease|acked|lag_ms|heard_ago_ms|witness|leader) =/d; /vm list: .*\.state =/d
 		s/^(host list: .*\.store_mib = )[1-9][0-9]*$/\1some/
 		s/(summary = \S+).*/\1/; /vm list: /s/etag = "vm-/etag = "/
-		s/\.details\.[0-9]+\./.details./; /^host list: 0\.[26]\.used_memory_mib =/d' | sort
+		s/\.details\.[0-9]+\./.details./; /^host list: 0\.([26]\.used_memory_mib|7\.release) =/d' | sort
 }
 
 # add_image serves the test guest, and writes user data that has it keep a note on its disk and echo on two ports.

@@ -1,15 +1,18 @@
 #!/bin/bash
 # Builds a cluster with the package of the release that OLD names, and upgrades it by the commands in docs/operators/upgrade.md while
-# allowed and denied traffic flows. Two hosts are not on the guide's list: host-6 is upgraded late, and host-7 too
-# early, before it loses its power. Run it by `make test-upgrade`.
+# allowed and denied traffic flows. Three hosts are not on the guide's list: host-6 is upgraded late, host-7 too
+# early, before it loses its power, and host-8 too early as well, and runs on. Run it by `make test-upgrade`.
 source "$(dirname "$0")/machines.sh"
 source "$repo/packaging/test/traffic.sh"
 source "$repo/packaging/test/from-0.4.sh"
+source "$repo/packaging/test/mishaps.sh"
 
 # longest_gap is how many seconds traffic may stop for.
 longest_gap=5
 
 before_0_4() { [[ $OLD < 0.4 ]]; }
+# The newest release of each bridge also meets the faults of mishaps.sh.
+has_mishaps() { [[ $OLD > 0.5 ]]; }
 problems() { { palisade status -o json 2>/dev/null || true; } | jq -r '.problems[]'; }
 waits_for() { problems | grep -E "^nothing is confirmed.*: $1\$"; }
 
@@ -40,7 +43,8 @@ first_five_witness() { [ "$(witnesses)" = "host-1 host-2 host-3 host-4 host-5" ]
 echo "=== A cluster of $OLD"
 dpkg --install "$repo/bin/palisade_$OLD.deb"
 for n in 1 2 3; do make_machine ctl-$n 192.0.2.$n; done
-for n in 1 2 3 4 5 6 7; do make_machine host-$n 192.0.2.1$n; done
+for n in 1 2 3 4 5 6 7 8; do make_machine host-$n 192.0.2.1$n; done
+if has_mishaps; then give_volume ctl-3; fi
 [ "$OLD" != 0.2.3 ] || ssh host-1 "echo 'PALISADE_AGENT_FLAGS=\"--filter nftables\"' >/etc/default/palisade-agent"
 for n in 3 7; do ssh host-$n "echo 'PALISADE_AGENT_FLAGS=\"--vms qemu\"' >/etc/default/palisade-agent"; done
 mkdir -p ~/.config/palisade
@@ -65,7 +69,7 @@ create acme vault host-2 --group sealed
 create rival stranger host-2
 await guest_says "DHCP answers"
 
-if [ "$OLD" != 0.5.0 ]; then # There, the hosts that join next could not masquerade for minutes. It saves its state by save_states.
+if [[ $OLD < 0.5 ]]; then # Later ones would let addresses rest for minutes after it. They save their states by save_states.
 	echo "=== A restore, which leaves all that in a snapshot"
 	palisade backup first.backup
 	ssh ctl-1 systemctl stop palisade-controller
@@ -76,14 +80,19 @@ if [ "$OLD" != 0.5.0 ]; then # There, the hosts that join next could not masquer
 fi
 add_controllers
 await first_five_witness
-add_hosts 6 7
+add_hosts 6 7 8
 
 echo "=== Commands that the new controllers must replay to the same result"
 palisade tenant create hasty
 create hasty premature host-7 --image tiny --memory 192
 create acme early host-6
 create acme late host-6 --group doomed
-for n in 3 6 7; do palisade host cordon host-$n; done
+if has_mishaps; then
+	create acme returning host-3 --image tiny --memory 192 --user-data user-data
+	returning=$(acme vm show returning -o json | jq -r .id)
+	guest=returning await guest_says "DHCP answers"
+fi
+for n in 3 6 7 8; do palisade host cordon host-$n; done
 labels=(--label a=1)
 [ "$OLD" != 0.2.3 ] || labels+=(--label A=2) # which is now refused
 acme vm create bulk --count 12 "${labels[@]}"
@@ -165,7 +174,7 @@ fi
 # The old controllers refuse an agent of the new release, so it gets no lease and changes no VM.
 logged=$(($(wc -l <"$MACHINES/host-7/home/palisade-agent.log") + 1))
 early_agent_says() { tail -n +"$logged" "$MACHINES/host-7/home/palisade-agent.log" | grep -F "$1"; }
-ssh host-7 systemctl restart palisade-agent
+for n in 7 8; do ssh host-$n systemctl restart palisade-agent; done
 if before_0_4; then await early_agent_says "cannot get the host's keys from a controller"; else await early_agent_says "no controller answers"; fi
 await sh -c "palisade host show host-7 -o json | jq -e '.lease != \"held\"'"
 expect "the guests' QEMUs after an early agent's start" "$(pgrep qemu-system)" "$qemu"
@@ -177,11 +186,16 @@ ssh host-7 systemctl stop palisade-agent
 # Were the releases to share a log, each would apply the other's commands in its own way.
 ssh ctl-1 systemctl restart palisade-controller
 await grep "speaks protocol" "$MACHINES/ctl-1/home/palisade-controller.log"
+if has_mishaps; then interrupt_upgrades; fi
 follow upgrade "Restart the controllers"
+if has_mishaps; then await_interruptions; fi
 for n in 1 2 3; do
-	await grep -F '"msg":"imported the state' "$MACHINES/ctl-$n/home/palisade-controller.log"
+	# One that is killed may never come to say so.
+	{ has_mishaps && [ $n != 1 ]; } || await grep -F '"msg":"imported the state' "$MACHINES/ctl-$n/home/palisade-controller.log"
 	await test ! -e "$MACHINES/ctl-$n/lib/controller/data/before-0.7"
 done
+expect "panics" "$(grep -h '^panic' "$MACHINES"/ctl-*/home/palisade-controller.log || true)" ""
+await sh -c "palisade host show host-8 -o json | jq -e '.release == \"$(palisade --version | cut -d' ' -f3)\"'"
 stored >stored.after
 expect "stored fields, of $(wc -l <stored.before), that are lost or changed" "$(comm -23 stored.before stored.after)" ""
 
@@ -236,9 +250,9 @@ await guest_says "DHCP answers" "$(times_said "DHCP answers")"
 renewed=$(pgrep -f "qemu-system.* -name $(acme vm show guest -o json | jq -r .id) ")
 expect "the guest's QEMUs" "$(wc -l <<<"$renewed")" 1
 for argument in werror=stop '"direct":true'; do grep -qF "$argument" "/proc/$renewed/cmdline" || fail "the guest's QEMU lacks $argument"; done
-if grep -qx "$renewed" <<<"$qemu"; then fail "the guest has not been renewed"; fi
+if [[ $OLD < 0.6 ]] && grep -qx "$renewed" <<<"$qemu"; then fail "the guest has not been renewed"; fi
 expect "the guest's boots" "$(times_said "is up")" 1
-for n in 1 2 3 4 5 6; do
+for n in 1 2 3 4 5 6 8; do
 	expect "what $OLD has left on host-$n" "$(ssh host-$n 'nft list tables; ip rule; ip route show table all; ip link' | grep -E 'palisade$|770[12]|pvm' || true)" ""
 done
 states_agree
@@ -281,4 +295,8 @@ old_guest=$(acme vm show guest -o json | jq -r .id)
 old_disks 1
 acme vm delete guest
 await old_disks 0
+if has_mishaps; then
+	shut_down_controller_and_host
+	go_back
+fi
 echo "The upgrade from $OLD works as written."
