@@ -112,9 +112,11 @@ func (w *workspace) stored() map[string]attributes {
 	check(json.Unmarshal(must(os.ReadFile(filepath.Join(w.dir, "terraform.tfstate"))), &state))
 	all := map[string]attributes{}
 	for _, r := range state.Resources {
-		var a attributes
-		check(json.Unmarshal(must(json.Marshal(r.Instances[0].Attributes)), &a))
-		all[r.Type+"."+r.Name] = a
+		if len(r.Instances) > 0 { // A create that was refused leaves none.
+			var a attributes
+			check(json.Unmarshal(must(json.Marshal(r.Instances[0].Attributes)), &a))
+			all[r.Type+"."+r.Name] = a
+		}
 	}
 	return all
 }
