@@ -199,7 +199,7 @@ func (ed *Editor) apply(e *Edit) *model.Error {
 	if err != nil {
 		return err
 	}
-	ed.ifVersion, ed.ifTaken, ed.force, ed.unseen = e.IfVersion, (*model.Date)(e.IfTaken), e.Force, e.Unseen
+	ed.ifVersion, ed.ifTaken, ed.force, ed.unseen = e.IfVersion, e.IfTaken, e.Force, e.Unseen
 	ed.ifQuarantine = e.IfQuarantine
 	return kind.apply(ed)
 }

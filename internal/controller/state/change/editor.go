@@ -28,7 +28,7 @@ type Editor struct {
 	rulesMerged        int             // see editSets
 	whole              bool            // see Change.WholePolicy
 	ifVersion          id.Version      // of the edit in hand
-	ifTaken            *model.Date     // likewise
+	ifTaken            *model.Time     // likewise
 	ifQuarantine       *SeenQuarantine // likewise
 	force, unseen      bool            // likewise
 	removedDescription string          // of the last rule that an edit removed
