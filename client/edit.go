@@ -6,6 +6,8 @@ import (
 )
 
 // ChangeRequest is several edits that take effect together, in order, or not at all.
+// Once an edit has changed a guest's power, size, host or disk, no later one may move, recover, reset, rescue or unrescue it.
+// A ResetDisk may follow a MoveVM with DiscardDisk.
 type ChangeRequest struct {
 	Edits []Edit `json:"edits"`
 }

@@ -99,3 +99,17 @@ func TestAVMThatIsRescuedAsItsTenantResumesIsNoLongerSuspended(t *testing.T) {
 	f.change(edits["rescue"], change.Edit{ResumeTenant: &change.ResumeTenant{}})
 	equal(t, "it is stopped, or suspended", f.vm("db").Stopped || f.vm("db").Suspended, false)
 }
+
+func TestARecoveryEndsWhenItsGuestIsHandedOver(t *testing.T) {
+	f := savedFixture(t)
+	statesOfDB["recovering"](f)
+	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskReserved, SizeMiB: imageMiB, BaseMiB: imageFileMiB})
+	f.report(f.vm("db"), vm.Running, "") // The report on its disk is still to come.
+	f.change(moveLive("db", 0))
+	to := f.vm("db").Transfer.To
+	f.prepared("db")
+	f.clear(f.tenant)
+	f.decided(f.staged("db"), true)
+	equal(t, "its host", f.vm("db").Host, to)
+	equal(t, "the snapshot that it is still to be made of", f.vm("db").Recovering, 0)
+}

@@ -100,7 +100,7 @@ func (w *write) followGuest(v *model.VM) {
 	former := w.Disk(v.Disk)
 	w.finishTransfer(v, why, func(_ *change.Draft, v *model.VM) {
 		v.Host, v.Second, v.Pinned = v.Transfer.To, model.SecondHost{Host: v.Host, Since: w.version, Former: true}, v.Transfer.Pin
-		v.Disk, v.NextDisk, v.Placed = v.NextDisk, 0, w.version
+		v.Disk, v.NextDisk, v.Placed, v.Recovering = v.NextDisk, 0, w.version, 0
 		v.Reported, v.Reason, v.Signs, v.Heard = 0, "", 0, model.Sent{}
 	})
 	if !told { // The source may have resumed the guest, and taken more writes.
