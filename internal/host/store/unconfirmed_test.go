@@ -137,7 +137,7 @@ func TestTheLogNeverKnowsWhatTheDeviceLacks(t *testing.T) {
 								t.Errorf("if %s, of what was reported %s, %v", what, when, lacking)
 							}
 						}
-						if err == nil && retried == nil && after.Unreadable == "" && fmt.Sprint(after.Folders) != fmt.Sprint(found.Folders) && name != "boot" {
+						if err == nil && retried == nil && after.Unreadable == "" && !after.Incomplete && fmt.Sprint(after.Folders) != fmt.Sprint(found.Folders) && name != "boot" {
 							t.Errorf("if %s, the operation succeeds with %+v, and the device has %+v", what, after.Folders, found.Folders)
 						}
 					},

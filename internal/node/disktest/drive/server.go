@@ -48,9 +48,10 @@ func serve(medium, point string) error {
 		return err
 	}
 	fmt.Println(saysReady)
-	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println(saysReady) {
+	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); {
 		d.mu.Lock()
 		_, err := fmt.Sscan(orders.Text(), &d.fault, &d.left)
+		fmt.Println(saysReady) // No word of this fault may come first.
 		d.mu.Unlock()
 		if err != nil {
 			return err
