@@ -11,6 +11,7 @@ case $release in
 0.6)
 	commit=9538fb6a
 	shared+=(cmd/palisade-handover internal/controller/{closing,replay,consensus/closing.go,consensus/core/replay.go,home/held.go,home/salvage.go})
+	shared+=(internal/controller/importer/testdata/folders/0.6.0-halted.zip)
 	;;
 esac
 
