@@ -51,6 +51,9 @@ func TestAVMRecoversByItselfOnceItsHostHasBeenLostForItsWait(t *testing.T) {
 
 func TestManyLostHostsStopRecoveriesAndTheWaitThenBeginsAgain(t *testing.T) {
 	f := autoFixture(t)
+	for range 2 { // Most hosts stay up, so enough could note a switch.
+		f.addGuestHost(1000)
+	}
 	for _, h := range f.hostIDs[:3] {
 		f.lose(h)
 	}

@@ -90,7 +90,7 @@ func TestAVMThatAnOperatorHasCutOffOutlastsItsTTL(t *testing.T) {
 
 func TestATTLFromABackupOnlyStopsItsVM(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.change(createVM("doubted"), createVM("renewed"), ttl("doubted", 60), ttl("renewed", 60))
+	f.change(createVM("doubted"), createVM("renewed"), ttl("doubted", 5400), ttl("renewed", 60))
 	f.restore()
 	equal(t, "what is due in the hold", f.dueAfter(time.Hour), nil)
 	f.must(apply.Command{Rollout: &rollout.Command{Resume: true}})

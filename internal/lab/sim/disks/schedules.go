@@ -36,15 +36,17 @@ func RunWithSchedules(seed uint64, trace func(string)) Outcome {
 			w.backups = [][]byte{backup}
 			w.restore()
 		}
-		for range w.IntN(100) {
+		for n := w.IntN(100); n > 0 && w.Violation == ""; n-- {
 			if w.step(); w.IntN(10) == 0 {
 				w.runSchedules(snapshotInterval / 4)
 			}
 		}
 	}
-	w.checkSchedules()
-	w.liftProtections()
-	w.checkSnapshotsRecover()
+	if w.Violation == "" { // A state that has lost a snapshot in use cannot go on.
+		w.checkSchedules()
+		w.liftProtections()
+		w.checkSnapshotsRecover()
+	}
 	w.endTasks()
 	return w.Outcome
 }
@@ -106,7 +108,7 @@ func (w *world) serve(d time.Duration) {
 
 // passIntervals has guests write, and hosts work with no new fault.
 func (w *world) passIntervals(n int) {
-	for range n * int(snapshotInterval/time.Minute) {
+	for i := 0; i < n*int(snapshotInterval/time.Minute) && w.Violation == ""; i++ {
 		w.runSchedules(0)
 		pick(w, w.hosts).guestsWrite()
 		w.rest(1)
