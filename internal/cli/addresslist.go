@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/cli/blocklist"
+	"github.com/palisade-cloud/palisade/internal/controller/api/blocklist"
 )
 
 const addressListHelp = `An entry is an address, a network, or a range such as 192.0.2.10-192.0.2.20. A file has one on each line, and comments after # or ;.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/cli/blocklist"
+	"github.com/palisade-cloud/palisade/internal/controller/api/blocklist"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/maximum"
 )

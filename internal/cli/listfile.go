@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palisade-cloud/palisade/internal/cli/blocklist"
+	"github.com/palisade-cloud/palisade/internal/controller/api/blocklist"
 )
 
 const listFileHelp = `CSV with one column of addresses is read too, and JSON, as providers such as AWS and GitHub publish it. A column of numbers needs a heading, such as "prefix length" or "note".
@@ -30,7 +30,9 @@ func (s *Session) readListFile(list *blocklist.List) error {
 		if err != nil {
 			return err
 		}
-		if err := list.ReadFile(text); err != nil {
+		if err := list.ReadFile(text); errors.Is(err, blocklist.ErrNoEntry) {
+			return fmt.Errorf("%s: %w; to empty the list, use --empty with no file", path, err)
+		} else if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	} else if len(choices) > 0 {

@@ -3,8 +3,6 @@ package blocklist
 import (
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,44 +16,34 @@ import (
 
 // readJSON takes lists, or entries one after another. Each is a string, an object such as `block list -o json` writes, or a provider's document.
 func (l *List) readJSON(text string) error {
-	for d := jsontext.NewDecoder(strings.NewReader(text)); ; {
-		var entry jsontext.Value
-		var err error
-		if kind := d.PeekKind(); kind == '[' && d.StackDepth() == 0 || kind == ']' {
-			_, err = d.ReadToken()
-		} else {
-			entry, err = d.ReadValue()
-		}
-		if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-			return atOffset(text, int(bad.ByteOffset), fmt.Errorf("the file begins as JSON does, and is not: %w", bad.Err))
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil && entry != nil {
-			err = l.addJSON(entry)
-		}
-		if err != nil {
-			return atOffset(text, int(d.InputOffset())-len(entry), err)
+	all, err := l.parseJSON(text)
+	if err != nil {
+		return err
+	}
+	c := catalogue{List: l, shape: shapeOf(all), roles: map[string]role{}}
+	for _, n := range all {
+		if bad, ok := errors.AsType[faultAt](n.fault(c.addJSON(n, jsontext.Value(text[n.start:n.end])))); ok {
+			return atOffset(text, bad.offset, bad.error)
 		}
 	}
+	return nil
 }
 
 // object is a block, with whatever else its publisher says of it.
 type object struct {
 	client.Block
-	Others map[string]member `json:",inline"`
+	Others map[string]jsontext.Value `json:",inline"`
 }
 
-func (l *List) addJSON(entry jsontext.Value) error {
-	switch entry.Kind() {
+func (c *catalogue) addJSON(n node, entry jsontext.Value) error {
+	switch n.kind {
 	case '"':
-		if line := tidy(textOf(entry)); line != "" {
-			return l.addRow([]cell{{text: line}}, "")
+		if n.text != "" {
+			return c.addRow([]cell{{text: n.text}}, nil, "")
 		}
 	case '{':
 		if !hasCIDR(entry) {
-			return l.addDocument(entry)
+			return c.addDocument(n, entry)
 		}
 		var o object
 		err := json.Unmarshal(entry, &o, json.MatchCaseInsensitiveNames(true))
@@ -68,7 +56,7 @@ func (l *List) addJSON(entry jsontext.Value) error {
 		case o.Expires.IsZero() && givesEnd(entry):
 			return errors.New(`the zero time is not a time to end at: leave "expires" out to mean never`)
 		case o.CIDR != "":
-			return l.addObject(o)
+			return c.addBlock(o, n)
 		}
 		return fmt.Errorf(`%.80s has no "cidr"`, tidy(string(entry)))
 	}
@@ -80,18 +68,15 @@ func hasCIDR(entry jsontext.Value) bool {
 	return json.Unmarshal(entry, &o, json.MatchCaseInsensitiveNames(true)) != nil || o.CIDR != nil
 }
 
-func (l *List) addDocument(document jsontext.Value) error {
-	var o struct {
-		Type member `json:"type"`
-	}
-	if json.Unmarshal(document, &o) == nil && o.Type == "metadata" && !dottedQuad.Match(document) { // published lists end with their date and terms
+func (c *catalogue) addDocument(n node, document jsontext.Value) error {
+	isTerms := func(member node) bool { return member.name == "type" && member.text == "metadata" }
+	if slices.ContainsFunc(n.parts, isTerms) && !dottedQuad.Match(document) { // published lists end with their date and terms
 		return nil
 	}
-	found, err := l.addCatalogue(document)
-	if err == nil && !found {
+	if !n.has(node.isAddress) && !dottedQuad.Match(document) && !c.shape.isSet(n) {
 		return fmt.Errorf(`%.80s has no "cidr", and no address within it`, tidy(string(document)))
 	}
-	return err
+	return c.addObject(n, nil, 0, c.shape.several)
 }
 
 func givesEnd(entry jsontext.Value) bool {
@@ -99,43 +84,39 @@ func givesEnd(entry jsontext.Value) bool {
 	return json.Unmarshal(entry, &o, json.MatchCaseInsensitiveNames(true)) == nil && o.Expires != nil
 }
 
-// member is a string without its quotes, nothing for null, and any other value as it is written.
-type member string
-
-func (m *member) UnmarshalJSON(value []byte) error {
-	*m = member(textOf(value))
-	return nil
-}
-
-func textOf(value []byte) (text string) {
-	if json.Unmarshal(value, &text) != nil {
-		return string(value)
+// addBlock takes an object with a "cidr", and its node.
+func (c *catalogue) addBlock(o object, n node) error {
+	var others, whole, nested []cell
+	for _, member := range n.parts {
+		switch raw, isOther := o.Others[member.name]; {
+		case !isOther:
+		case member.isFlat():
+			others = append(others, c.cells(member)...)
+		default:
+			whole, nested = append(whole, cell{text: tidy(string(raw)), heading: member.name, role: roleOf(member.name)}), append(nested, nestedCells(member, true)...)
+		}
 	}
-	return text
-}
-
-func (l *List) addObject(o object) error {
-	var others []cell
-	for _, name := range slices.Sorted(maps.Keys(o.Others)) {
-		others = append(others, cell{text: tidy(string(o.Others[name])), heading: name, role: roleOf(name)})
+	about := slices.Concat(nested, others)
+	if err := c.spend(about...); err != nil {
+		return err
 	}
-	if !l.selection.picks(others) {
-		return nil
+	picked := c.selection.picks(about)
+	entry, description, err := c.purpose.complete(tidy(o.CIDR), withoutQualifiers(slices.Concat(others, whole), !picked))
+	if err == nil && picked && !isIPv6(entry) {
+		err = c.checkVerdicts(about)
 	}
-	entry, description, err := l.purpose.complete(tidy(o.CIDR), others)
 	switch {
 	case err != nil:
 		return err
 	case isIPv6(entry):
-		l.IPv6++
-		return nil
+		return c.take(entry, description, picked)
 	case o.Description != nil && strings.ContainsFunc(strings.TrimSpace(*o.Description), unicode.IsControl):
 		return errors.New("a description is one line of text, with no control characters")
 	case !addressOnly.MatchString(entry):
 		return fmt.Errorf("the cidr %.80q is not an address, a network or a range", entry)
 	}
-	blocks, err := l.purpose.parse(entry, l.only)
-	if err != nil {
+	blocks, err := c.purpose.parse(entry, c.only)
+	if err != nil || !picked {
 		return err
 	}
 	givesTraffic := o.Direction != "" || o.Protocol != "" || o.Ports != "" || o.ICMPType != nil || o.ICMPCode != nil
@@ -149,5 +130,5 @@ func (l *List) addObject(o object) error {
 			return bad
 		}
 	}
-	return l.keep(blocks, description)
+	return c.keep(blocks, description)
 }

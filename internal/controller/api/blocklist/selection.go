@@ -64,6 +64,27 @@ func (s *selection) picks(cells []cell) bool {
 	return true
 }
 
+// checkPassedOver refuses a row that is not picked unless its cells line up with the columns, so that it plainly has another value.
+func (s *selection) checkPassedOver(cells []cell) error {
+	keys := map[string]bool{}
+	for _, c := range cells {
+		keys[fold.Text(c.heading)] = true
+	}
+	delete(keys, "")
+	for _, key := range slices.Sorted(maps.Keys(s.wanted)) {
+		switch {
+		case len(keys) == 0:
+			return fmt.Errorf("--select %.40s: this row has no headings or members to select by", key)
+		case !keys[key]:
+			return fmt.Errorf("--select %.40s: this row has no such key, only %s", key, some(keys))
+		}
+	}
+	if last := cells[len(cells)-1]; last.heading == "" && last.text != "" {
+		return fmt.Errorf("%.40q is under no heading, so --select cannot tell which cell is in which column", last.text)
+	}
+	return nil
+}
+
 // check refuses a choice that has picked nothing, since a slip of the pen would otherwise cut a list short.
 func (s *selection) check() error {
 	keys := slices.Sorted(maps.Keys(s.wanted))

@@ -26,6 +26,9 @@ const (
 	prefixLength
 	// qualifier is a port, a protocol, a direction or an end. A table does not say whose port it is, or in which zone a time.
 	qualifier
+	// aside is a nested member of JSON that has no address, or a value in one. A clause is such a member that is near an entry.
+	aside
+	clause
 )
 
 // cell is a tidy part of a line or of a table's row, or a member of a JSON object.
@@ -151,8 +154,6 @@ func (p purpose) complete(entry string, others []cell) (_, description string, e
 			entry, err = withLength(entry, c)
 		case c.role == qualifier:
 			err = p.strayQualifier(c)
-		case p.checkTaken(c) != nil:
-			err = p.checkTaken(c)
 		case c.mayBelongTo(entry):
 			err = p.strayWords(c.text)
 		default:

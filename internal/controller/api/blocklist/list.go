@@ -34,6 +34,34 @@ type List struct {
 	entered   map[policy.Prefix]bool
 	// given counts entries, distinct or not.
 	given int
+	// columns are those of an address list's file, by heading or else by number.
+	columns map[string]*column
+	// effort is what the files have cost to read, and mostEffort any limit on that.
+	effort, mostEffort int
+}
+
+// ErrNoEntry refuses a file, since a download that has failed must not cut its addresses off.
+var ErrNoEntry = errors.New("it has no IPv4 entry")
+
+// cellEffort is what a cell or an entry costs to read, beside a unit for each of its bytes.
+const cellEffort = 32
+
+// Bound refuses files that cost much more to read than a plain one with the most entries that a list can have.
+func (l *List) Bound() { l.mostEffort = 4 * cellEffort * maximum.ListEntries }
+
+// spend accounts for going through some cells.
+func (l *List) spend(cells ...cell) error {
+	for _, c := range cells {
+		l.effort += len(c.text) + len(c.heading)
+	}
+	return l.spendOn(len(cells))
+}
+
+func (l *List) spendOn(items int) error {
+	if l.effort += cellEffort * items; l.mostEffort > 0 && l.effort > l.mostEffort {
+		return errors.New("the text is too large to be read here: give it to the command line as a file")
+	}
+	return nil
 }
 
 // NewAddressList returns a List that gathers Entries.
@@ -57,14 +85,15 @@ func (l *List) ReadFile(text string) error {
 		read = l.readJSON
 	}
 	before := l.given
+	l.columns = map[string]*column{}
 	if err := read(text); err != nil {
 		return err
 	}
 	if err := l.selection.check(); err != nil {
 		return err
 	}
-	if l.purpose == forList && l.given == before { // A download that failed must not cut its addresses off.
-		return errors.New("it has no IPv4 entry; to empty the list, use --empty with no file")
+	if l.purpose == forList && l.given == before {
+		return ErrNoEntry
 	}
 	return nil
 }
@@ -130,8 +159,26 @@ func (l *List) add(entry, description string) error {
 	return l.keep(blocks, description)
 }
 
+// take reads a file's entry, and keeps it if it is picked.
+func (l *List) take(entry, description string, picked bool) error {
+	switch {
+	case isIPv6(entry) && picked:
+		l.IPv6++
+	case isIPv6(entry):
+	case picked:
+		return l.add(entry, description)
+	default:
+		_, err := l.purpose.parse(entry, l.only)
+		return err
+	}
+	return nil
+}
+
 // keep gives the description to those that have none.
 func (l *List) keep(blocks []client.Block, description string) error {
+	if err := l.spendOn(len(blocks)); err != nil {
+		return err
+	}
 	if l.purpose == forList {
 		return l.enter(blocks)
 	}

@@ -40,10 +40,14 @@ func (l *List) readLines(text string) error {
 		return err
 	}
 	t, rest := cutHeading(text)
+	isGeofeed := t.columns == nil && strings.ContainsAny(rest, ",\t") && geofeedRow.MatchString(rest)
 	for rest != "" {
 		cells, comment, after, err := t.cutRow(rest, l.purpose)
+		if isGeofeed {
+			cells = nameGeofeed(cells)
+		}
 		if err == nil && slices.ContainsFunc(cells, func(c cell) bool { return c.text != "" }) {
-			err = l.addRow(cells, comment)
+			err = l.addRow(cells, t.columns[min(len(cells), len(t.columns)):], comment)
 		}
 		if err != nil {
 			return atOffset(text, len(text)-len(rest), err)
@@ -53,20 +57,30 @@ func (l *List) readLines(text string) error {
 	return nil
 }
 
-func (l *List) addRow(cells []cell, comment string) error {
-	nameGeofeed(cells)
-	if !l.selection.picks(cells) {
-		return nil
+// addRow takes a row's cells, and the columns that it is too short for. It reads a row that is not picked too.
+func (l *List) addRow(cells, lacking []cell, comment string) error {
+	whole := slices.Concat(cells, lacking)
+	if err := l.spend(whole...); err != nil {
+		return err
 	}
-	entry, description, err := l.purpose.readRow(joinSpan(cells))
+	picked := l.selection.picks(cells)
+	entry, description, err := l.purpose.readRow(joinSpan(withoutQualifiers(cells, !picked)))
 	switch {
 	case err != nil:
-		return err
-	case isIPv6(entry):
-		l.IPv6++
-		return nil
+	case !picked:
+		err = l.selection.checkPassedOver(cells)
+	case !isIPv6(entry):
+		err = l.checkVerdicts(slices.DeleteFunc(whole, func(c cell) bool { return c.heading == "" && c.text == entry }))
 	}
-	return l.add(entry, tidy(description+" "+comment))
+	if err != nil {
+		return err
+	}
+	return l.take(entry, tidy(description+" "+comment), picked)
+}
+
+// withoutQualifiers copies the cells. It leaves out the traffic and ends of an entry that is passed over, since nothing is then lost.
+func withoutQualifiers(cells []cell, passedOver bool) []cell {
+	return slices.DeleteFunc(slices.Clone(cells), func(c cell) bool { return passedOver && c.role == qualifier })
 }
 
 var (
@@ -77,20 +91,20 @@ var (
 
 // cutHeading takes the heading from a text that has one, with any titles above it.
 func cutHeading(text string) (t table, rest string) {
-	var comment string // the last that says anything
+	var comment, afterComment string // the last that says anything
 	rest = text
 	for unread := text; unread != "" && t.columns == nil; {
 		var line string
 		line, unread, _ = strings.Cut(unread, "\n")
 		if start := strings.TrimSpace(line); start == "" || start[0] == '#' || start[0] == ';' {
 			if strings.Trim(start, "#; ") != "" {
-				comment = start
+				comment, afterComment = start, unread
 			}
 			continue
 		}
 		if notTitle.MatchString(line) {
 			if t = commentedHeading(comment); t.columns != nil {
-				rest = text[max(0, len(text)-len(unread)-len(line)-1):]
+				rest = afterComment
 			}
 			break
 		}

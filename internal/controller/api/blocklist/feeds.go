@@ -12,21 +12,23 @@ import (
 // Some published lists have numbers that no heading explains. Each form here proves what they are.
 
 var (
-	country     = regexp.MustCompile(`^[A-Z]{2}$`)
-	subdivision = regexp.MustCompile(`^([A-Z]{2}-[A-Z\d]{1,3})?$`)
-	// geofeedColumns follow the network, in RFC 8805.
+	// geofeedRow has a whole network, and then the codes of a country and of a part of it. One such row makes a file with no heading a geofeed.
+	geofeedRow = regexp.MustCompile(`(?m)^[ "]*[\da-fA-F.:]+/\d+[ "]*[,\t][ "]*[A-Z]{2}[ "]*[,\t][ "]*([A-Z]{2}-[A-Z\d]{1,3})?[ "]*([,\t#]|$)`)
+	country    = regexp.MustCompile(`^([A-Za-z]{2})?$`)
+	// geofeedColumns follow the network, in RFC 8805. A row may leave the last ones out.
 	geofeedColumns = []string{"country", "region", "city", "postal_code"}
 )
 
-// nameGeofeed gives headings to a row that has a whole network, and then the codes of a country and of a part of it.
-func nameGeofeed(cells []cell) {
-	if len(cells) < 3 || len(cells) > 1+len(geofeedColumns) || cells[0].heading != "" ||
-		!strings.Contains(cells[0].text, "/") || !country.MatchString(cells[1].text) || !subdivision.MatchString(cells[2].text) {
-		return
+// nameGeofeed gives headings to a geofeed's row. One with no country in its place gets none, and so cannot be passed over by a selection.
+func nameGeofeed(cells []cell) []cell {
+	if len(cells) < 2 || !country.MatchString(cells[1].text) {
+		return cells
 	}
-	for i := range cells[1:] {
-		cells[1+i].heading, cells[1+i].role = geofeedColumns[i], note
+	cells = append(cells, make([]cell, max(0, 1+len(geofeedColumns)-len(cells)))...)
+	for i, heading := range geofeedColumns {
+		cells[1+i].heading, cells[1+i].role = heading, note
 	}
+	return cells
 }
 
 // joinSpan makes one cell of a row's first three, if they are a network's first address, its last, and its length. The rest then describes it.
