@@ -164,7 +164,7 @@ func TestAPolicyEditIsShownFirstAndOverwritesNobody(t *testing.T) {
 
 	b.click("Blocks")
 	b.click("Add block")
-	b.fill("cidr", "198.51.100.7, 203.0.113.0/24 # scanners", "description", markup)
+	b.fill("cidr", "198.51.100.7\n203.0.113.0/24 # scanners", "description", markup)
 	b.clickIn("dialog", "Review")
 	b.see(".closes", "198.51.100.7", "203.0.113.0/24")
 	b.finish("Block", "Enforced")

@@ -47,7 +47,7 @@ func TestATenantSavesProtectsAndRecoversItsVM(t *testing.T) {
 	want(t, "its safeguards", fmt.Sprint(v.SnapshotSchedule, v.RecoverAfterSeconds, v.Protected), "<nil> 0 false")
 
 	b.click("Time to live")
-	b.fill("ttl", "2h")
+	b.fill("ttl", "2h", "confirmation", "db")
 	b.finish("Apply", "Enforced")
 	b.see(".facts", "deleted at")
 }

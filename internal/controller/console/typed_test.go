@@ -90,7 +90,7 @@ func TestAListThatCoversTheTenantsVMsNeedsATick(t *testing.T) {
 	b, cluster := newBrowser(t), apitest.Start(t)
 	b.open(cluster, "/tenants/acme/blocks", cluster.NewTenant("acme").Token.Secret)
 	b.click("Add block")
-	b.fill("cidr", "192.0.2.0/24 10.0.0.0/8")
+	b.fill("cidr", "192.0.2.0/24\n10.0.0.0/8")
 	b.clickIn("dialog", "Review")
 	b.see("dialog", "own VMs get their addresses in 10.0.0.0/8")
 	evaluate[any](b, `document.querySelector("dialog [name=cover_own_vms]").click() ?? true`)

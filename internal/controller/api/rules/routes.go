@@ -12,6 +12,7 @@ func Register(server *frame.Server) {
 	s.ruleSetRoutes()
 	s.blockRoutes()
 	s.listRoutes()
+	s.listTextRoute()
 	s.dryRunRoutes()
 	s.policyRoutes()
 	s.quarantineRoutes()

@@ -6,9 +6,28 @@ const patienceMS = 10_000;
 export const recall = (name) => JSON.parse(sessionStorage.getItem(`palisade-${name}`));
 export const keep = (name, value) => sessionStorage.setItem(`palisade-${name}`, JSON.stringify(value));
 
-export const ownToken = () => sessionStorage.getItem(tokenKey);
+// A page that Back revives may have its own, older copy of sessionStorage, while localStorage is the same for all.
+// So a token counts only while its mark is there. A mark is no secret, and holds the time of the sign-in.
+const markPrefix = "palisade-signed-in-";
+// A closed tab leaves its mark behind.
+const marksKept = 1000;
+
+export const isSignedOutElsewhere = () => sessionStorage.getItem(tokenKey) !== null && localStorage.getItem(recall("mark")) === null;
+export const ownToken = () => (isSignedOutElsewhere() ? null : sessionStorage.getItem(tokenKey));
 export const hasToken = () => ownToken() !== null;
-export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
+
+export function setToken(token) {
+  const marks = Object.keys(localStorage).filter((key) => key.startsWith(markPrefix)).sort((a, b) => localStorage[b] - localStorage[a]);
+  for (const old of marks.slice(marksKept)) localStorage.removeItem(old);
+  keep("mark", recall("mark") ?? markPrefix + crypto.randomUUID());
+  localStorage.setItem(recall("mark"), Date.now());
+  sessionStorage.setItem(tokenKey, token);
+}
+
+export function forgetTab() {
+  localStorage.removeItem(recall("mark"));
+  sessionStorage.clear();
+}
 
 // Whose token it is stays known through a reload, when the API may be unable to say.
 export const identity = () => recall("identity");

@@ -1,11 +1,13 @@
 import { path } from "./api.js";
 import { defineAction } from "./dialog.js";
 import { badge, buttons, card, chips, code, form, go, input, muted } from "./dom.js";
-import { choice, lines, tick } from "./fields.js";
+import { choice, tick } from "./fields.js";
 import { pagedTable, rowActions } from "./live.js";
 import { change } from "./preview.js";
 import { isOperator, mayEditTenant } from "./rights.js";
-import { description, endColumn, lifetime, parseNetworks, traffic, trafficFields, withProtocol } from "./rules.js";
+import { description, endColumn, lifetime, listField, readListText, traffic, trafficFields, withProtocol } from "./rules.js";
+
+const isBare = ({ direction = "both", protocol = "any" }) => direction === "both" && protocol === "any";
 
 const addBlocks = defineAction("add-blocks", {
   label: "Add block",
@@ -15,15 +17,19 @@ const addBlocks = defineAction("add-blocks", {
   title: () => "Block addresses",
   about: () => `A block denies flows of all the tenant's VMs, whatever the rules allow.${isOperator() ? " The tenant sees yours, and cannot lift it." : ""}`,
   fields: () => [
-    lines("cidr", "Addresses or networks", { required: true, placeholder: "198.51.100.7\n203.0.113.0/24", parse: parseNetworks }),
+    listField("cidr", { required: true }),
     choice("direction", "Direction", { options: [["both", "both ways"], ["ingress", "ingress: they call the VMs"], ["egress", "egress: the VMs call them"]] }),
     trafficFields({ protocol: "any" }),
     description({}),
     lifetime,
     tick("cover_own_vms", "Cover own VMs: also block networks in which the tenant's VMs get their addresses"),
   ],
-  request: ({ tenant }, { cidr: networks, cover_own_vms, ...rest }) =>
-    change(tenant, [{ add_blocks: { cover_own_vms, blocks: networks.map(({ cidr, comment }) => ({ cidr, ...withProtocol(rest), description: rest.description ?? comment })) } }], { ifPolicyUnchanged: true }),
+  async request({ tenant }, { cidr: text, cover_own_vms, description, ttl_seconds, ...flows }) {
+    const listed = await readListText(tenant, "blocks", "cidr", text);
+    // A line that names its own traffic keeps that, as it does on the command line.
+    const blocks = listed.map((block) => ({ ...block, ...(isBare(block) && withProtocol(flows)), ttl_seconds: ttl_seconds ?? block.ttl_seconds, description: description ?? block.description }));
+    return change(tenant, [{ add_blocks: { cover_own_vms, blocks } }], { ifPolicyUnchanged: true });
+  },
 });
 
 const flowsOf = ({ cidr, direction, protocol, ports, icmp_type, icmp_code }) => ({ cidr, direction, protocol, ports, icmp_type, icmp_code });

@@ -1,18 +1,20 @@
 // Every write begins in this dialog. An action describes one kind, by these members:
 //   label, verb         the text of its button, and of the one that confirms it if that differs
-//   allowed(target)     whether this token is shown the button
+//   allowed(subject)    whether this token may do it, which is asked for the button, and again of each subject that is loaded
 //   load(target)        reads the subject afresh, with its etag; without it, the target is the subject
+//   rebase(typed, old, latest)  gives what has been typed as it would be over the latest subject, if a field holds many values
 //   title(subject)      names the write, here and in the activity list
 //   about(subject)      says what it does
 //   fields(subject)     see fields.js
 //   destroys(subject)   the name that must be typed, if it destroys data
-//   request(subject, values)  see writes.js
+//   destroysIf(subject, texts)  whether it does, if that depends on the fields
+//   request(subject, values)  see writes.js; it may be a promise
 //   previews            says that the request also has a tenant and edits, whose effects are shown before it is sent
 //   leadsTo(subject)    the page to go to, if the write ends the present one
 import { doubt, firstAsked } from "./activity.js";
 import { identity } from "./api.js";
 import { badge, el, empty, go, morph, put } from "./dom.js";
-import { fieldSet, nameToConfirm } from "./fields.js";
+import { fieldSet, nameToConfirm, wrong } from "./fields.js";
 import { remember, remembered } from "./place.js";
 import { effects, preview, sameEffects } from "./preview.js";
 import { dismiss, findWrite, isMade, prepare, send, unanswered } from "./writes.js";
@@ -40,7 +42,8 @@ class ActionForm {
   constructor(draft) {
     const { subject } = draft;
     const action = actions.get(draft.name);
-    const fields = [action.fields?.(subject), action.destroys && nameToConfirm(action.destroys(subject))].flat(2).filter(Boolean);
+    const confirmation = action.destroys && { ...nameToConfirm(action.destroys(subject)), when: (texts) => action.destroysIf?.(subject, texts) ?? true };
+    const fields = [action.fields?.(subject), confirmation].flat(2).filter(Boolean);
     Object.assign(this, { draft, action, title: action.title(subject), asksNothing: fields.length === 0 });
     this.fields = fieldSet(fields, draft.typed, () => this.change({ effects: undefined }));
     this.outcome = el("div", { class: "outcome", "aria-live": "polite" });
@@ -60,7 +63,7 @@ class ActionForm {
     this.change({});
     this.node.querySelector(this.asksNothing ? ".primary" : "[name]").focus();
     if (this.draft.key) this.hear();
-    else if (this.asksNothing && this.action.previews) this.work(() => this.review(this.request()));
+    else if (this.asksNothing && this.action.previews) this.work(async () => this.review(await this.request()));
   }
 
   // change alters the draft, and replaces the notice under the fields.
@@ -95,17 +98,25 @@ class ActionForm {
     return this.action.request(this.draft.subject, this.fields.read());
   }
 
+  // untilTyping gives a task's result, or nothing if the user has typed meanwhile, since it is then of another text.
+  async untilTyping(task) {
+    const typed = JSON.stringify(this.draft.typed);
+    const result = await task();
+    if (typed === JSON.stringify(this.draft.typed)) return result;
+  }
+
   // review returns the effects of a request if the user has seen just those. Otherwise it shows them.
   async review(request) {
-    const [seen, typed] = [this.draft.effects, JSON.stringify(this.draft.typed)];
-    const found = await preview(request);
-    if (typed !== JSON.stringify(this.draft.typed)) return;
+    const seen = this.draft.effects;
+    const found = await this.untilTyping(() => preview(request));
+    if (!found) return;
     if (seen && sameEffects(seen, found)) return found;
     this.change({ effects: found }, seen && el("p", { class: "notice" }, "The policy has changed since your review, so nothing was sent. This is what it would do now."));
   }
 
   async submit() {
-    const request = this.request();
+    const request = await this.untilTyping(() => this.request());
+    if (!request) return;
     const reviewed = !this.action.previews || (await this.review(request));
     if (!reviewed || shown !== this) return;
     const write = prepare(request.title ?? this.title, request.ifPolicyUnchanged ? { ...request, ifMatch: reviewed.etag } : request);
@@ -154,14 +165,19 @@ class ActionForm {
   async loadLatest() {
     try {
       const subject = await subjectOf(this.draft);
-      if (shown === this) show({ ...this.draft, subject });
+      const typed = await this.untilTyping(() => this.action.rebase?.(this.draft.typed, this.draft.subject, subject) ?? this.draft.typed);
+      if (typed && shown === this) show({ ...this.draft, subject, typed });
     } catch ({ message }) {
       this.offerLatest(message);
     }
   }
 }
 
-const subjectOf = async ({ name, target }) => (await actions.get(name).load?.(target)) ?? target;
+async function subjectOf({ name, target }) {
+  const action = actions.get(name);
+  const subject = (await action.load?.(target)) ?? target;
+  return action.allowed(subject) ? subject : wrong(`This has changed meanwhile, and “${action.label}” no longer applies to it. Nothing was done.`);
+}
 
 function show(draft) {
   shown = new ActionForm(draft);

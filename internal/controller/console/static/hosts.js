@@ -20,7 +20,7 @@ export const states = {
 
 // These two take a host, or a set of hosts on the map.
 export const stateOf = (host) => (host.lease === "held" && (host.slow || host.lagging || host.lag_ms >= laggingMS) ? "lagging" : host.lease);
-export const marksOf = (host) => ["witness", "cordoned", "slow", "revoked", "cloned", "awaited"].filter((mark) => host[mark]);
+export const marksOf = (host) => ["witness", "cordoned", "maintenance", "slow", "revoked", "cloned", "awaited"].filter((mark) => host[mark]);
 
 export function hostPage(name) {
   const route = path`/hosts/${name}`;

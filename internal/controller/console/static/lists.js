@@ -1,18 +1,16 @@
 import { get, path } from "./api.js";
 import { defineAction } from "./dialog.js";
 import { badge, buttons, card, chips, el, empty, form, go, input, link, muted, plural, prose } from "./dom.js";
-import { lines, text } from "./fields.js";
+import { text } from "./fields.js";
 import { live, numeric, pagedTable } from "./live.js";
+import { mergeNetworks } from "./merge.js";
 import { change } from "./preview.js";
 import { mayEditTenant } from "./rights.js";
-import { description, listRoute, parseNetworks } from "./rules.js";
+import { description, listField, listRoute, readListText } from "./rules.js";
 
-const entryFields = (list) => [
-  lines("entries", "Addresses or networks", {
-    value: list.entries?.join("\n") ?? "", placeholder: "198.51.100.7\n203.0.113.0/24", parse: (typed) => parseNetworks(typed).map(({ cidr }) => cidr),
-  }),
-  description(list),
-];
+const entryFields = (list) => [listField("entries", { value: list.entries?.join("\n") ?? "" }), description(list)];
+
+const entriesIn = (tenant, text = "") => (text.trim() ? readListText(tenant, "entries", "entries", text) : []);
 
 const readList = async ({ tenant, name }) => ({ tenant, ...(await get(listRoute(tenant, name))) });
 
@@ -23,8 +21,8 @@ const createList = defineAction("create-list", {
   title: () => "New address list",
   about: () => "It opens nothing until a rule names it. It matches only the outside, and never the tenant's VMs.",
   fields: () => [text("name", "Name", { required: true, placeholder: "office" }), entryFields({})],
-  request: ({ tenant }, { entries = [], ...spec }) =>
-    change(tenant, [{ put_address_list: { ...spec, entries, if_absent: true } }], { title: `Create address list ${spec.name}` }),
+  request: async ({ tenant }, { entries, ...spec }) =>
+    change(tenant, [{ put_address_list: { ...spec, entries: await entriesIn(tenant, entries), if_absent: true } }], { title: `Create address list ${spec.name}` }),
 });
 
 const editList = defineAction("edit-list", {
@@ -36,7 +34,12 @@ const editList = defineAction("edit-list", {
   title: ({ name }) => `Edit address list ${name}`,
   about: ({ keeper }) => ["These entries replace all that it has. An address that stays loses no packet.", keeper && ` Its keeper, ${keeper}, may undo your edit.`],
   fields: entryFields,
-  request: ({ tenant, name, etag }, { entries = [], description = "" }) => change(tenant, [{ put_address_list: { name, entries, description, if_match: etag } }]),
+  async rebase(typed, old, latest) {
+    if (!("entries" in typed)) return typed;
+    return { ...typed, entries: mergeNetworks(old.entries, await entriesIn(old.tenant, typed.entries), latest.entries).join("\n") };
+  },
+  request: async ({ tenant, name, etag }, { entries, description = "" }) =>
+    change(tenant, [{ put_address_list: { name, entries: await entriesIn(tenant, entries), description, if_match: etag } }]),
 });
 
 const deleteList = defineAction("delete-list", {

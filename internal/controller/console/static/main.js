@@ -1,4 +1,4 @@
-import { get, hasToken, identity, keep, path, recall, setToken } from "./api.js";
+import { get, hasToken, identity, isSignedOutElsewhere, keep, path, recall, setToken } from "./api.js";
 import { reopenDialog } from "./dialog.js";
 import { el, empty, form, input, link, muted, put } from "./dom.js";
 import { fleetPage } from "./fleet.js";
@@ -128,6 +128,8 @@ function whyEnded() {
 addEventListener("drawn", showTitle);
 addEventListener("hashchange", follow);
 addEventListener("unauthorized", (event) => signOut(whyEnded() ?? event.detail));
+for (const event of ["pageshow", "storage"]) addEventListener(event, () => isSignedOutElsewhere() && signOut());
+if (isSignedOutElsewhere()) forgetSession();
 if (isBackFromProvider()) await finishLogin().catch((error) => hasToken() || signOut(error.message, error.status === 403));
 else if (!hasToken() && !hasLink()) signOut();
 follow();

@@ -98,8 +98,9 @@ const cordoning = (label, cordoned, about) => defineAction(label, {
   label,
   slot: "cordon",
   allowed: (host) => mayOperate() && Boolean(host.cordoned) === cordoned,
+  load: ({ id }) => get(path`/hosts/${id}`),
   title: (host) => `${label} ${host.name}`,
-  about: () => about,
+  about: (host) => [about, host.maintenance && " This ends its maintenance too, so tenants can start VMs there again."],
   request: (host) => ({ method: "POST", route: path`/hosts/${host.id}/${label.toLowerCase()}` }),
 });
 
@@ -123,7 +124,8 @@ export const drainHost = defineAction("drain-host", {
   fields: (host) => [
     choice("how", "Move them", { options: drains }),
     tick("maintenance", "Also keep tenants from starting a VM there"),
-    { ...nameToConfirm(host.name), when: ({ how }) => how === "discard_disks" || how === "from_snapshots" },
   ],
+  destroys: (host) => host.name,
+  destroysIf: (_, { how }) => how === "discard_disks" || how === "from_snapshots",
   request: (host, { how, maintenance }) => committing("POST", path`/hosts/${host.id}/drain`, { body: { ...(how !== "live" && { [how]: true }), maintenance } }),
 });

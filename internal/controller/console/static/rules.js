@@ -1,7 +1,7 @@
 // Rules and blocks name traffic in the same way, in tables and in forms.
-import { path } from "./api.js";
+import { call, path } from "./api.js";
 import { code, el, link, moment, muted } from "./dom.js";
-import { choice, text } from "./fields.js";
+import { choice, lines, text } from "./fields.js";
 import { parseCount, parseSeconds } from "./units.js";
 
 // trafficText writes a rule's protocol and ports as explain takes them.
@@ -27,10 +27,15 @@ export const otherSetsWith = (rule, sets) => setsWith(rule, sets).filter((set) =
 
 export const endColumn = { title: "Ends", cell: ({ expires }) => (expires ? el("time", {}, moment(expires)) : muted("never")) };
 
-export const parseNetworks = (list) => list.split("\n").flatMap((line) => {
-  const [, networks, comment] = /([^#]*)#?(.*)/.exec(line);
-  return networks.split(/[\s,]+/).filter(Boolean).map((cidr) => ({ cidr, comment: comment.trim().replace(/\s+/g, " ") || undefined }));
+// A list's text is read by the controller, as the command line reads a file. Its field keeps blank lines, so that a refusal names the right one.
+export const listField = (name, options) => lines(name, "Addresses or networks", {
+  placeholder: "198.51.100.7\n203.0.113.0/24", parse: (_, whole) => whole,
+  hint: "Give one on each line, or paste a table or JSON. IPv6 entries are passed over, since VMs have only IPv4.", ...options,
 });
+
+// readListText gives the entries or the blocks in the text of a field.
+export const readListText = (tenant, as, field, text) => call("POST", path`/tenants/${tenant}/read-list`, { body: { as, text } })
+  .then((found) => found[as], (error) => Promise.reject(Object.assign(error, error.field === "text" && { field })));
 
 const namedProtocols = ["tcp", "udp", "icmp", "any"];
 

@@ -1,5 +1,6 @@
 // A sign-in link holds a secret that works once. The tab trades it for a secret of its own making, which then serves as its token.
-import { call, hasToken, keep, ownToken, path, recall, setToken } from "./api.js";
+import { call, forgetTab, hasToken, keep, ownToken, path, recall, setToken } from "./api.js";
+import { el, put } from "./dom.js";
 
 export const hex = (bytes) => [...new Uint8Array(bytes)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
 export const sha256 = (text) => crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
@@ -25,10 +26,25 @@ export async function useLink() {
   return true;
 }
 
-// forgetSession leaves nothing of the user in the tab. If the controller is not told, the session lapses by itself, and nobody has its secret.
+// endAtController ends a session, or a token that a provider's sign-in has made. Until that is confirmed, a notice stands above every page.
+function endAtController(route, token) {
+  const notice = el("p", { class: "signing-out", role: "alert" });
+  async function attempt() {
+    put(notice, "Ending the sign-in at the controller…");
+    const failure = await call("DELETE", route, { token }).then(() => undefined, (error) => error);
+    // A suspended token is refused with 401 too, and may yet be resumed.
+    if (!failure || failure.code === "unauthorized") return notice.remove();
+    put(notice, el("span", { class: "error" }, `This tab has forgotten the sign-in, but it has not been ended: ${failure.message}.`), " ",
+      el("button", { click: attempt }, "Try again"), " ", el("button", { click: () => notice.remove() }, "Dismiss"));
+  }
+  document.querySelector("main").before(notice);
+  attempt();
+}
+
+// forgetSession leaves nothing of the user in the tab.
 export function forgetSession() {
-  if (inSession() && hasToken()) call("DELETE", "/session", { token: ownToken() }).catch(() => {});
-  if (recall("logged-in") && hasToken()) call("DELETE", path`/tokens/${recall("logged-in")}`, { token: ownToken() }).catch(() => {});
+  if (inSession() && hasToken()) endAtController("/session", ownToken());
+  if (recall("logged-in") && hasToken()) endAtController(path`/tokens/${recall("logged-in")}`, ownToken());
   dispatchEvent(new Event("signedout"));
-  sessionStorage.clear();
+  forgetTab();
 }

@@ -27,11 +27,14 @@ const restore = defineAction("restore-snapshot", {
   label: "Restore",
   danger: true,
   allowed: (snapshot) => mayEditVM(snapshot) && snapshot.state === "ready" && !snapshot.vm_deleted,
-  load: async (snapshot) => ({ snapshot, vm: await get(vmRoute({ tenant: snapshot.tenant, id: snapshot.vm })) }),
-  title: ({ snapshot, vm }) => `Restore ${vm.name} from ${snapshot.name}`,
-  about: ({ snapshot }) => `This replaces the VM's disk, so all that was written to it since ${moment(snapshot.created)} is lost. The VM must be stopped.`,
-  destroys: ({ vm }) => vm.name,
-  request: ({ snapshot, vm }) => committing("POST", `${vmRoute(vm)}/restore`, { body: { snapshot: snapshot.id }, ifMatch: vm.etag }),
+  async load({ tenant, id, vm }) {
+    const [snapshot, into] = await Promise.all([get(path`/tenants/${tenant}/snapshots/${id}`), get(vmRoute({ tenant, id: vm }))]);
+    return { ...snapshot, into };
+  },
+  title: ({ name, into }) => `Restore ${into.name} from ${name}`,
+  about: (snapshot) => `This replaces the VM's disk, so all that was written to it since ${moment(snapshot.created)} is lost. The VM must be stopped.`,
+  destroys: ({ into }) => into.name,
+  request: ({ id, into }) => committing("POST", `${vmRoute(into)}/restore`, { body: { snapshot: id }, ifMatch: into.etag }),
 });
 
 const deleteSnapshot = defineAction("delete-snapshot", {

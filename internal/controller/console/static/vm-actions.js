@@ -108,11 +108,11 @@ export const setVMGroups = defineAction("set-vm-groups", {
   allowed: mayEditVM,
   async load(target) {
     const vm = await readVM(target);
-    return { vm, choices: await groupChoices(vm.tenant, vm) };
+    return { ...vm, choices: await groupChoices(vm.tenant, vm) };
   },
-  title: ({ vm }) => `Edit the groups of ${vm.name}`,
-  fields: ({ vm, choices }) => groupFields(choices, vm.groups),
-  request: ({ vm }, { ticked = [], groups = [] }) => update(vm, { groups: [...ticked, ...groups] }),
+  title: (vm) => `Edit the groups of ${vm.name}`,
+  fields: (vm) => groupFields(vm.choices, vm.groups),
+  request: (vm, { ticked = [], groups = [] }) => update(vm, { groups: [...ticked, ...groups] }),
 });
 
 export const blankDisk = defineAction("reset-disk", {
