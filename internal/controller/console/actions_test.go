@@ -316,6 +316,12 @@ func TestALinkSignsAReaderInOnceAndShowsNoButtons(t *testing.T) {
 	}
 	evaluate[string](b, "location.href = %q", link)
 	b.see(".sign-in", "has been used")
+	b.click("Go on as before")
+	b.see("#account", "auditor")
+	b.see("main", "Every change is enforced")
+	b.click("Sign out")
+	evaluate[string](b, "location.href = %q", link)
+	b.see(".sign-in:has(form)", "has been used")
 	evaluate[string](b, "location.href = %q", apitest.Must(reader.SignInLink(ctx)))
 	b.see("#account", "auditor")
 	check(t, cluster.Operator.RevokeToken(ctx, token.ID))

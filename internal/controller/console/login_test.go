@@ -34,6 +34,7 @@ func TestAPersonSignsInAtARealProvider(t *testing.T) {
 	b.do(chromedp.Navigate("about:blank"), chromedp.Navigate(home+"#/?login=acme-ops"))
 	signInAs("bob")
 	b.see(".sign-in", "does not admit")
+	b.do(chromedp.Reload())
 	signInAs("alice")
 	b.see("#account", "alice@example.com")
 	b.see("main", "acme")

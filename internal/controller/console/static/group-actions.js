@@ -47,16 +47,30 @@ export const createGroup = defineAction("create-group", {
   request: ({ tenant }, spec) => change(tenant, [{ create_group: spec }], { title: `Create group ${spec.name}` }),
 });
 
-export const describeGroup = groupAction("describe-group", {
-  label: "Rename",
+const describing = {
   verb: "Save",
   previews: false,
-  title: (group) => `Rename or describe ${group.name}`,
-  about: () => "Rules that name the group follow it, so this opens and closes nothing.",
-  fields: naming,
   request: (group, { name, description = "" }) =>
     committing("PATCH", groupRoute(group), { body: { name: name === group.name ? undefined : name, description }, ifMatch: group.etag }),
   leadsTo: groupRoute,
+};
+
+export const renameGroup = groupAction("rename-group", {
+  ...describing,
+  label: "Rename",
+  allowed: mayEditTenant,
+  title: (group) => `Rename or describe ${group.name}`,
+  about: () => "Rules that name the group follow it, so this opens and closes nothing.",
+  fields: naming,
+});
+
+// A token that is limited to groups cannot rename them.
+export const describeGroup = groupAction("describe-group", {
+  ...describing,
+  label: "Describe",
+  allowed: ({ id }) => !mayEditTenant() && mayEditGroup(id),
+  title: (group) => `Describe ${group.name}`,
+  fields: (group) => [description(group)],
 });
 
 export const deleteGroup = groupAction("delete-group", {

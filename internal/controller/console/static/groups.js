@@ -1,6 +1,6 @@
 import { path } from "./api.js";
 import { badge, buttons, card, chips, el, empty, link, morph, muted, plural, prose } from "./dom.js";
-import { addMember, addRule, createGroup, deleteGroup, describeGroup, editRule, removeMember, removeRule } from "./group-actions.js";
+import { addMember, addRule, createGroup, deleteGroup, describeGroup, editRule, removeMember, removeRule, renameGroup } from "./group-actions.js";
 import { getOrRecall, historyTable, whileThere } from "./history.js";
 import { live, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
 import { endColumn, otherSetsWith, peer, setsWith, towards, traffic } from "./rules.js";
@@ -32,7 +32,7 @@ function rulesCard(tenant, { id, name, description, members, rules, rule_sets: s
     rowActions((rule) => [editRule, removeRule].map((button) => button({ ...target, rule, otherSets: otherSetsWith(rule, sets) }))),
   ];
   return card([`Group ${name} `, muted(description && [prose(description), " · "], plural(members, "member"))],
-    buttons(describeGroup(target), deleteGroup(target), addRule(target, "primary")),
+    buttons(renameGroup(target), describeGroup(target), deleteGroup(target), addRule(target, "primary")),
     rules.length > 0 ? table(columns, rules) : empty("This group has no rules, so it allows nothing."));
 }
 

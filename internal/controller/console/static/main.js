@@ -21,7 +21,7 @@ const usedLink = "That link has been used, or has expired. Run palisade console 
 
 const showTitle = () => (document.title = [main.querySelector("h1, h2")?.textContent, "Palisade"].filter(Boolean).join(" · "));
 
-function signOut(problem, refused) {
+function signOut(problem) {
   const doubts = allWrites().filter((write) => unanswered(write) || write.stage === "unknown").map((write) => el("li", {}, `${write.title}: this may or may not have been done, so look in the history.`));
   forgetSession();
   for (const part of [nav, search, account]) put(part);
@@ -38,12 +38,18 @@ function signOut(problem, refused) {
       el("p", { class: "muted" }, "Run ", el("code", {}, "palisade console"), ", or paste an operator's or a tenant's token. It stays in this tab."),
       input("token", "Token", { type: "password", required: true }),
       el("button", { class: "primary" }, "Sign in")),
-    form({}, ({ rule }) => beginLogin(rule, refused).catch((error) => signOut(error.message)),
+    form({}, ({ rule }) => beginLogin(rule).catch((error) => signOut(error.message)),
       el("p", { class: "muted" }, "Or use your organisation's account, under the name that the operator has given you."),
       input("rule", "Sign-in name", { required: true, value: address().query.login ?? lastRule() }),
       el("button", {}, "Continue"))));
   main.querySelector(main.querySelector("[name=rule]").value ? "[name=rule]" : "input").focus();
   showTitle();
+}
+
+// refuseLink lets a tab that is signed in go on, once the user knows that it is not by the link.
+function refuseLink() {
+  if (!hasToken()) return signOut(usedLink);
+  put(main, el("div", { class: "card sign-in" }, el("p", { class: "error", role: "alert" }, usedLink), el("button", { click: show }, "Go on as before")));
 }
 
 // identify learns whose token this is, and leaves a page that is another tenant's, such as the last user's.
@@ -71,7 +77,7 @@ async function identify() {
 function awaitIdentity(load) {
   const enter = (me) => {
     if (!panel.isConnected) return;
-    if (!me) return signOut(usedLink);
+    if (!me) return refuseLink();
     keep("identity", me);
     show();
   };
@@ -90,7 +96,7 @@ function page([section, name, ...rest], query, operator) {
 
 function show() {
   if (!hasToken() && !hasLink()) return;
-  const me = identity();
+  const me = hasLink() ? null : identity();
   put(account, me && muted([me.name, me.role, me.read_only && "read-only", me.allow && `only ${me.allow.join(", ")}`].filter(Boolean).join(" · ")), el("button", { click: () => signOut() }, "Sign out"));
   if (!me) return put(main, awaitIdentity(identify));
 
@@ -114,8 +120,7 @@ function follow() {
   const secret = address().query["sign-in"];
   if (secret === undefined) return show();
   history.replaceState(null, "", "#/");
-  if (!isSecret(secret)) return signOut(usedLink);
-  forgetSession();
+  if (!isSecret(secret)) return refuseLink();
   takeLink(secret);
   show();
 }
@@ -130,7 +135,7 @@ addEventListener("hashchange", follow);
 addEventListener("unauthorized", (event) => signOut(whyEnded() ?? event.detail));
 for (const event of ["pageshow", "storage"]) addEventListener(event, () => isSignedOutElsewhere() && signOut());
 if (isSignedOutElsewhere()) forgetSession();
-if (isBackFromProvider()) await finishLogin().catch((error) => hasToken() || signOut(error.message, error.status === 403));
+if (isBackFromProvider()) await finishLogin().catch((error) => hasToken() || signOut(error.message));
 else if (!hasToken() && !hasLink()) signOut();
 follow();
 resumeWrites();

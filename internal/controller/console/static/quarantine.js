@@ -3,7 +3,7 @@ import { defineAction } from "./dialog.js";
 import { badge, el, moment } from "./dom.js";
 import { text, wrong } from "./fields.js";
 import { change } from "./preview.js";
-import { mayEditTenant } from "./rights.js";
+import { isOperator, mayEditTenant } from "./rights.js";
 
 export function quarantineBadge(list) {
   if (!list) return;
@@ -47,7 +47,9 @@ function quarantineButtons(noun, suffix) {
     danger: true,
     previews: true,
     allowed: (target) => mayEditTenant() && !own(target),
-    title: (target) => `Quarantine ${noun} ${target.name}`,
+    // Two tenants may have a VM of one name and address.
+    load: async (target) => (isVM(target) && isOperator() ? { ...target, owner: (await get(path`/tenants/${target.tenant}`)).name } : target),
+    title: (target) => `Quarantine ${noun} ${target.name}${target.owner ? ` of tenant ${target.owner}` : ""}`,
     about: (target) => `This closes all traffic of ${isVM(target) ? "the VM" : "all its VMs, new ones too"}, whatever the rules say, and cuts open connections. Nothing is stopped.`,
     fields: () => [reason],
     request: (target, values) => edit(target, { quarantine: { ...scope(target), ...values } }),

@@ -96,10 +96,15 @@ const recoveryCell = ({ recover_after_seconds: wait, recovery_due: due, recovery
   paused ? badge("recovery paused", "warn") : due && badge(`due ${moment(due)}`, "warn"),
 ];
 
+const endText = (vm) => vm.expires && `to be ${vm.expiry_only_stops ? "stopped" : "deleted"} at ${moment(vm.expires)}`;
+
+// lifeNote follows a VM's name in a list. A protected VM has no end.
+export const lifeNote = (vm) => (vm.protected || vm.expires) && muted(" ", endText(vm) ?? "protected");
+
 export const safeguardFacts = [
   { title: "Recovers", cell: (vm) => vm.recover_after_seconds && recoveryCell(vm) },
   { title: "Recovered", cell: ({ recovery }) => recovery && [`to ${moment(recovery.to)} `, recovery.pending && badge("under way", "warn")] },
-  { title: "Ends", cell: (vm) => vm.expires && badge(`to be ${vm.expiry_only_stops ? "stopped" : "deleted"} at ${moment(vm.expires)}`, "warn") },
+  { title: "Ends", cell: (vm) => vm.expires && badge(endText(vm), "warn") },
   { title: "Protection", cell: (vm) => vm.protected && badge("protected", "good") },
   { title: "Snapshots", cell: (vm) => vm.snapshot_schedule && scheduleCell(vm.snapshot_schedule) },
   { title: "Paused", cell: (vm) => (vm.snapshot_schedule?.keeps_all || vm.recovery_paused) && "A restore of the cluster may have undone later settings. Check them under Backups, and apply them to resume." },

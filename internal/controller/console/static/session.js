@@ -12,17 +12,19 @@ export const hasLink = () => Boolean(recall("link"));
 // takeLink keeps both secrets before anything is sent, so that a reload or a lost answer does not waste the link.
 export const takeLink = (link) => keep("link", { link, secret: newSecret() });
 
-// useLink reports whether the link was good. It throws if the controller cannot say yet.
+// useLink reports whether the link was good, and only then ends any sign-in that the tab has. It throws if the controller cannot say yet.
 export async function useLink() {
   const { link, secret } = recall("link");
   const refused = (error) => (error.status === 401 ? false : Promise.reject(error));
   const body = { secret_sha256: hex(await sha256(secret)) };
   // If the link has been used, that may have been by this tab.
   const good = (await call("POST", "/session", { body, token: link }).catch(refused)) || (await call("GET", "/whoami", { token: secret }).catch(refused));
-  if (!good || recall("link")?.secret !== secret) return false;
+  if (recall("link")?.secret !== secret) return false;
+  keep("link", null);
+  if (!good) return false;
+  forgetSession();
   setToken(secret);
   keep("session", true);
-  keep("link", null);
   return true;
 }
 

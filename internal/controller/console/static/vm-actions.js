@@ -81,7 +81,7 @@ export const force = () => [tick("force", "Cut the power without asking", { hint
 // A guest that has ignored its power button still needs a way to be stopped.
 const isOff = (vm) => ["stopped", "crashed"].includes(vm.state) || (vm.state === "failed" && Boolean(vm.stopped));
 
-export const startVM = power("Start", { slot: "power", offered: (vm) => isOff(vm) && !vm.disk_lost, about: () => "It starts with the address and the disk that it had." });
+export const startVM = power("Start", { slot: "power", offered: (vm) => isOff(vm) && !vm.disk_lost && !vm.quarantines?.some((one) => one.suspends), about: () => "It starts with the address and the disk that it had." });
 export const stopVM = power("Stop", { slot: "power", offered: (vm) => !isOff(vm), about: () => "It keeps its address and its disk.", fields: force });
 export const rebootVM = power("Reboot", { offered: (vm) => !vm.stopped, about: () => "It shuts down, and starts again.", fields: force });
 

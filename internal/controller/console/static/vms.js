@@ -1,11 +1,11 @@
-import { get, path } from "./api.js";
+import { get, identity, path } from "./api.js";
 import { badge, buttons, card, chips, code, el, empty, form, go, input, link, memory, muted, plural } from "./dom.js";
 import { flowsCard } from "./flows.js";
 import { getOrRecall, historyTable, whileThere } from "./history.js";
 import { live, liveWhileRunning, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
 import { quarantineBadge, quarantines, quarantineVM } from "./quarantine.js";
 import { mayEditVM } from "./rights.js";
-import { protectVM, recoverVM, safeguardFacts, setBackups, setLife, unprotectVM } from "./safeguards.js";
+import { protectVM, recoverVM, lifeNote, safeguardFacts, setBackups, setLife, unprotectVM } from "./safeguards.js";
 import { hasDisk, snapshotsCard, takeSnapshot } from "./snapshots.js";
 import { splitLabels } from "./units.js";
 import { blankDisk, createVM, deleteVM, rebootVM, resizeVM, setVMGroups, startVM, stopVM } from "./vm-actions.js";
@@ -15,7 +15,7 @@ const tones = { running: "good", starting: "warn", stopping: "warn", moving: "wa
 export function vmColumns(withHost) {
   const group = (vm) => (id, i) => link(path`/tenants/${vm.tenant}/groups/${id}`, vm.group_names?.[i] ?? id);
   return [
-    { title: "Name", cell: (vm) => el("strong", {}, link(path`/tenants/${vm.tenant}/vms/${vm.id}`, vm.name)) },
+    { title: "Name", cell: (vm) => [el("strong", {}, link(path`/tenants/${vm.tenant}/vms/${vm.id}`, vm.name)), lifeNote(vm)] },
     { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), vm.stopped && ["running", "unknown", "unreachable"].includes(vm.state) && [" ", badge("told to stop", "warn")], vm.rescue && [" ", badge("in rescue", "warn")], quarantineBadge(vm.quarantines), vm.reason && muted(" ", vm.reason)] },
     { title: "Address", cell: (vm) => chips(code(vm.address), vm.floating_address && el("span", {}, code(vm.floating_address), muted(" floating"), vm.floating_pending && [" ", badge("pending", "warn")])) },
     { title: "Groups", cell: (vm) => chips(vm.groups.map(group(vm))) },
@@ -56,9 +56,9 @@ export function vmView(tenant, name, operator) {
   return [
     live({ load: () => getOrRecall(tenant, "vm", name), draw }),
     snapshots,
-    whileThere(flowsCard(tenant, name)),
-    whileThere(card("Dropped packets", muted("since it started"), liveWhileRunning({ load: () => get(`${route}/drops`), draw: drops }))),
-    card("History", null, historyTable(path`/tenants/${tenant}`, { vm: name })),
+    !identity().allow && whileThere(flowsCard(tenant, name)),
+    (identity().allow?.includes("policy") ?? true) && whileThere(card("Dropped packets", muted("since it started"), liveWhileRunning({ load: () => get(`${route}/drops`), draw: drops }))),
+    !identity().allow && card("History", null, historyTable(path`/tenants/${tenant}`, { vm: name })),
   ];
 }
 
