@@ -28,7 +28,7 @@ func TestAListsTextIsReadWithinLimits(t *testing.T) {
 		{"entries", strings.Repeat("192.0.2.7\n", 110_000), http.StatusRequestEntityTooLarge, "over 1 MiB"},
 	} {
 		body := apitest.Must(json.Marshal(rules.ListText{As: try.as, Text: try.text}))
-		if got := send(t, c, acme.Token.Secret, "POST /v1/tenants/acme/read-list", string(body)); got.status != try.status || !strings.Contains(string(got.body), try.says) {
+		if got := send(t, c, acme.Token.Secret, "POST /v1/tenants/acme/read-list", string(body)); got.status != try.status || !strings.Contains(got.body, try.says) {
 			t.Errorf("%.60q as %s: got %d %.200s", try.text, try.as, got.status, got.body)
 		}
 	}
