@@ -59,7 +59,7 @@ func (c *controller) laneLoop(ctx context.Context, conn *net.UDPConn, lane int) 
 		return fmt.Errorf("opening a socket to hosts: %w", err)
 	}
 	defer socket.Close()
-	out, poster := new(replica.Outbox), poster{outlet: socket}
+	out, poster := new(replica.Outbox), c.newPoster(socket)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -85,12 +85,33 @@ func (c *controller) laneLoop(ctx context.Context, conn *net.UDPConn, lane int) 
 
 type poster struct {
 	outlet   *outlet.Outlet
+	source   []byte
 	messages []ipv4.Message
+}
+
+func (c *controller) newPoster(socket *outlet.Outlet) poster {
+	return poster{outlet: socket, source: c.source()}
+}
+
+// source is the control message that has a wildcard socket send from the controller's own address, since hosts answer to a datagram's source.
+// It is nil for any other socket, and for an address that a router translates.
+func (c *controller) source() []byte {
+	own, err := netip.ParseAddrPort(c.Node.Advertise.Hosts)
+	if err != nil || !c.Node.Listen.IsWildcard() {
+		return nil
+	}
+	// Unlike a bind, which a machine may be set to allow for any address, a connect asks what a send does. It sends nothing.
+	trial, err := net.DialUDP("udp4", &net.UDPAddr{IP: own.Addr().AsSlice()}, net.UDPAddrFromAddrPort(own))
+	if err != nil {
+		return nil
+	}
+	trial.Close()
+	return (&ipv4.ControlMessage{Src: own.Addr().AsSlice()}).Marshal()
 }
 
 func (p *poster) post(datagrams []replica.Datagram) {
 	for len(p.messages) < len(datagrams) {
-		p.messages = append(p.messages, ipv4.Message{Buffers: make([][]byte, 1), Addr: &net.UDPAddr{IP: make(net.IP, net.IPv4len)}})
+		p.messages = append(p.messages, ipv4.Message{Buffers: make([][]byte, 1), OOB: p.source, Addr: &net.UDPAddr{IP: make(net.IP, net.IPv4len)}})
 	}
 	for i, d := range datagrams {
 		to, ip := p.messages[i].Addr.(*net.UDPAddr), d.Addr.Addr.IP().As4()

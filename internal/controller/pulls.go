@@ -56,7 +56,7 @@ func (c *controller) servePulls(ctx context.Context, conn *net.UDPConn) {
 }
 
 func (c *controller) sendPulls(ctx context.Context, conn *net.UDPConn, class pulls.Class) {
-	poster := poster{outlet: outlet.New(conn)}
+	poster := c.newPoster(outlet.New(conn))
 	defer poster.outlet.Close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()

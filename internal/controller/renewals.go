@@ -22,7 +22,7 @@ func (c *controller) renewLoop(ctx context.Context, conn *net.UDPConn) error {
 	defer socket.Close()
 	var reads sync.WaitGroup
 	defer reads.Wait()
-	poster, timer := poster{outlet: socket}, time.NewTimer(0)
+	poster, timer := c.newPoster(socket), time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		select {
