@@ -113,7 +113,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 	var impostors distrust
 	var said reasons
 	var refused *Error // the last attempt's 429
-	refusals, redated := 0, false
+	refusals, redated, overtaken := 0, false, false
 	patient := !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
 	giveUp := now.Add(c.cfg.RetryFor)
@@ -194,6 +194,10 @@ func (c *Client) do(ctx context.Context, r call) error {
 			if rounds := (attempt + 1) / len(c.endpoints); rounds > 0 {
 				pause = jitter(20 * time.Millisecond << min(rounds, 4))
 			}
+		case err.Code == CodeOutdated && err.Field != "":
+			// What it would destroy has changed since its date. So no attempt with that date has been applied, or ever will be.
+			r.keepsDate = false // A pause would only age the new date.
+			owed, overtaken = !overtaken, true
 		case err.Code == CodeOutdated && r.keepsDate:
 			err.Message, err.InDoubt = "an earlier attempt got no answer, and its idempotency key may have been forgotten since: look at whether it took effect", true
 			return err

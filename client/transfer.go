@@ -101,12 +101,13 @@ type DiskImport struct {
 func (t *TenantClient) ImportDisk(ctx context.Context, vm VMID, from DiskImport, opts ...WriteOption) (*Change, error) {
 	// This finds a controller that serves.
 	via := new(thread)
-	if err := t.c.do(ctx, call{method: http.MethodGet, path: t.path + "/vms" + segment(vm), thread: via}); err != nil {
+	seen, err := fetch[VM](ctx, t.c, call{method: http.MethodGet, path: t.path + "/vms" + segment(vm), thread: via})
+	if err != nil {
 		return nil, err
 	}
 	path := withQuery(t.diskPath(vm), url.Values{"layer_on": {string(from.LayerOn)}, "wait": {string(Committed)}})
 	o := optionsOf(opts)
-	change, err := t.c.upload(ctx, via.at.base+path, from.File, o)
+	change, err := t.c.upload(ctx, via.at, path, seen.ETag, from.File, o)
 	if err == nil && !o.noWait {
 		return t.c.wait(ctx, change, o, via, nil)
 	}
@@ -153,11 +154,16 @@ func dialTLS(t *http.Transport) func(ctx context.Context, network, addr string) 
 	}
 }
 
-func (c *Client) upload(ctx context.Context, address string, file io.Reader, o *writeOptions) (*Change, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPut, address, io.NopCloser(file))
+func (c *Client) upload(ctx context.Context, to *endpoint, path, seen string, file io.Reader, o *writeOptions) (*Change, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := c.watchUpload(to, cancel)
+	defer watchdog.stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, to.base+path, io.NopCloser(watchedReader{file, watchdog}))
 	if err != nil {
 		return nil, err
 	}
+	req.Header.Set("Palisade-Seen", seen)
 	(&call{contentType: "application/octet-stream", key: o.key, ifMatch: o.ifMatch}).setHeaders(req.Header, c.authorization)
 	if o.sentAfter != nil {
 		req.Header[VersionHeader] = o.sentAfter
@@ -175,6 +181,9 @@ func (c *Client) upload(ctx context.Context, address string, file io.Reader, o *
 	if err != nil {
 		if u, ok := errors.AsType[*url.Error](err); ok {
 			err = u.Err
+		}
+		if watchdog.stop() {
+			err = fmt.Errorf("%s has fallen silent", to.base)
 		}
 		return nil, &Error{Code: CodeUnavailable, Message: fmt.Sprintf("the upload broke off, so run the import again: %v", err), InDoubt: true, cause: err}
 	}

@@ -10,11 +10,13 @@ import (
 // reprieves is how often an attempt is given more time because its controller has answered another.
 const reprieves = 2
 
+const longestUpload = 30 * time.Second
+
 // uploadTime is how long a body may take to arrive. That is at 128 kbit/s, up to the 30 s that the API gives any. Buffers
 // on the way take in megabytes at once, so how fast the body is read tells nothing of its progress.
 func uploadTime(body []byte) time.Duration {
-	const bytesPerSecond, allowed = 16_000, 30 * time.Second
-	return min(allowed, time.Duration(len(body))*(time.Second/bytesPerSecond))
+	const bytesPerSecond = 16_000
+	return min(longestUpload, time.Duration(len(body))*(time.Second/bytesPerSecond))
 }
 
 // watchdog ends an attempt whose controller has fallen silent. One that answers other calls is only
@@ -94,6 +96,16 @@ func (w *watchdog) follow() {
 		w.unfollow = context.AfterFunc(w.dropped, w.fire)
 	}
 	w.timer.Reset(patience / 2)
+}
+
+// watchUpload lets a file take as long as it makes progress, or its controller shows signs of life.
+func (c *Client) watchUpload(to *endpoint, end func()) *watchdog {
+	const forever = 100 * 365 * 24 * time.Hour
+	w := c.watch(to, c.cfg.AttemptTimeout+longestUpload, false, end)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.followsUntil = time.Now().Add(forever)
+	return w
 }
 
 func (w *watchdog) fire() {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -19,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // uploadBody is the request's body, for as long as its token holds. The log judges the rest when the import is committed.
@@ -54,6 +57,7 @@ type diskUpload struct {
 	edits.Editing
 	view.InVM
 	LayerOn client.ImageID `query:"layer_on" doc:"Only for a file that is the bare layer of a disk: the image that it was made on."`
+	Seen    string         `header:"Palisade-Seen" doc:"The VM's etag, as read just before. It stops a request that is held up until the VM has changed."`
 }
 
 func (s routes) importDisk(ctx context.Context, in *diskUpload) (*frame.Reply[client.Change], error) {
@@ -111,7 +115,14 @@ func (i *importing) plan(st *store.View, in *diskUpload) error {
 	if err != nil {
 		return err
 	}
-	i.edit.VM, i.edit.Host = model.VMRef{ID: v.ID}, v.Host
+	seen, err := view.ParseETag(view.WithoutVMMark(in.Seen))
+	if err != nil {
+		return frame.Fail(client.CodeInvalid, "Palisade-Seen", "%.40q is not a VM's etag: send the one that you read", in.Seen)
+	}
+	if seen != 0 && v.Version != seen {
+		return frame.Fail(client.CodeConflict, "vm", "VM %s has changed since the import was sent, so run it again", v.Name)
+	}
+	i.edit.VM, i.edit.Host, i.edit.Replaces, i.edit.Boot = model.VMRef{ID: v.ID}, v.Host, v.Disk, v.Boot
 	change, err := importChange(i.Caller, &in.Editing, i.edit)
 	if err != nil {
 		return err
@@ -134,7 +145,12 @@ func (i *importing) plan(st *store.View, in *diskUpload) error {
 
 // send returns once the host has made a disk of the file.
 func (i *importing) send(ctx context.Context) error {
+	ctx, end := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { i.watchHost(ctx, end) })
 	disk, err := relayIn(ctx, i.Caller, i.host, i.upload)
+	end(nil)
+	watching.Wait()
 	switch {
 	case err == nil:
 		i.edit.SizeMiB, i.edit.Unproved, i.Began = int((disk.Size+1<<20-1)>>20), disk.Unproved, time.Now()
@@ -147,6 +163,33 @@ func (i *importing) send(ctx context.Context) error {
 		return frame.Fail(client.CodeNoCapacity, "", "the file holds a larger disk than the VM's host has room for")
 	}
 	return frame.Fail(client.CodeNoCapacity, "", "%v, the most that the VM's host has room for", err)
+}
+
+var (
+	errHostLost    = errors.New("it has lost its lease or its store")
+	errHostStalled = fmt.Errorf("it has taken nothing for %v", relayIdle)
+)
+
+// watchHost ends an upload whose host is down. The kernel of a frozen one would keep the connection for good.
+func (i *importing) watchHost(ctx context.Context, end context.CancelCauseFunc) {
+	for up := true; up; {
+		if pause.For(ctx, relayRecheck) != nil {
+			return
+		}
+		i.Server.Backend.Peek(func(st *store.View) { up = st.HostEntry(i.edit.Host) != nil && !st.IsDead(i.edit.Host) })
+	}
+	end(errHostLost)
+}
+
+// impatient calls stalled if one write takes relayIdle.
+type impatient struct {
+	io.Writer
+	stalled func()
+}
+
+func (w impatient) Write(p []byte) (int, error) {
+	defer time.AfterFunc(relayIdle, w.stalled).Stop()
+	return w.Writer.Write(p)
 }
 
 // commit has the host discard its disk if the log will not take that.
@@ -166,6 +209,8 @@ func relayIn(ctx context.Context, c *frame.Caller, host bulk.Peer, request bulk.
 		return none, err
 	}
 	defer c.WidenIntake()()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	pipe, feed := io.Pipe()
 	var uploaded bulk.Uploaded
 	answered := make(chan error, 1)
@@ -173,15 +218,17 @@ func relayIn(ctx context.Context, c *frame.Caller, host bulk.Peer, request bulk.
 		answered <- host.Call(ctx, bulk.UploadPath, request, pipe, &uploaded)
 		pipe.Close()
 	}()
-	_, sendErr := io.CopyBuffer(feed, uploadBody(c), make([]byte, relayBuffer))
+	_, sendErr := io.CopyBuffer(impatient{feed, func() { end(errHostStalled) }}, uploadBody(c), make([]byte, relayBuffer))
 	feed.CloseWithError(sendErr)
 	if sendErr == nil {
 		allowReadUntil(c, time.Time{}) // Converting takes as long as it takes.
 	}
 	err := <-answered
-	switch {
+	switch cause := context.Cause(ctx); {
 	case err == nil:
 		return uploaded, nil
+	case errors.Is(cause, errHostLost) || errors.Is(cause, errHostStalled):
+		return none, frame.Fail(client.CodeHostUnreachable, "", "the upload to the VM's host broke off, since %v", cause)
 	case bulk.StatusOf(err) == http.StatusRequestEntityTooLarge:
 		return none, err
 	case bulk.StatusOf(err) != 0 || sendErr == nil || errors.Is(sendErr, io.ErrClosedPipe):

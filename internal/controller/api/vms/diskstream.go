@@ -24,7 +24,7 @@ const (
 	relayBuffer = 128 << 10
 	// relayCost also covers the connection to the host, and HTTP/2's window.
 	relayCost = 2 << 20
-	// relayIdle is how long a client may stop sending or taking a disk.
+	// relayIdle is how long a client may stop sending or taking a disk, or a host taking one.
 	relayIdle = time.Minute
 	// relayRecheck is how often a transfer is authorised anew.
 	relayRecheck = time.Second

@@ -4850,6 +4850,8 @@ func appendPackedChangeImportDisk(b []byte, x *change.ImportDisk) []byte {
 	has1 |= pack.Bit(x.Kept != 0, 4)
 	has1 |= pack.Bit(x.Snapshot.ID != 0 || x.Snapshot.Name != "", 5)
 	has1 |= pack.Bit(bool(x.Unproved), 6)
+	has1 |= pack.Bit(x.Replaces != 0, 7)
+	has1 |= pack.Bit(x.Boot != 0, 8)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = appendPackedModelVMRef(b, &x.VM)
@@ -4869,11 +4871,17 @@ func appendPackedChangeImportDisk(b []byte, x *change.ImportDisk) []byte {
 	if has1&(1<<5) != 0 {
 		b = appendPackedModelSnapshotRef(b, &x.Snapshot)
 	}
+	if has1&(1<<7) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Replaces))
+	}
+	if has1&(1<<8) != 0 {
+		b = pack.AppendNumber(b, uint64(x.Boot))
+	}
 	return b
 }
 
 func readPackedChangeImportDisk(r *pack.Reader, x *change.ImportDisk) {
-	has1 := r.Mask(7)
+	has1 := r.Mask(9)
 	if has1&(1<<0) != 0 {
 		readPackedModelVMRef(r, &x.VM)
 	}
@@ -4893,6 +4901,12 @@ func readPackedChangeImportDisk(r *pack.Reader, x *change.ImportDisk) {
 		readPackedModelSnapshotRef(r, &x.Snapshot)
 	}
 	x.Unproved = has1&(1<<6) != 0
+	if has1&(1<<7) != 0 {
+		x.Replaces = id.Disk(r.Number())
+	}
+	if has1&(1<<8) != 0 {
+		x.Boot = uint32(r.Number())
+	}
 }
 
 func appendPackedChangeSeenQuarantine(b []byte, x *change.SeenQuarantine) []byte {
@@ -6379,6 +6393,8 @@ var (
 		Upload   vm.Upload
 		Host     id.Host
 		SizeMiB  int
+		Replaces id.Disk
+		Boot     uint32
 		Unproved bool
 		Kept     id.Disk
 		Snapshot model.SnapshotRef
@@ -6430,4 +6446,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x2737c001
+const PackedLayout = 0xd00e4d95

@@ -36,6 +36,11 @@ func (w *write) once(c *Command, repeated, barred *model.Error) *model.Error {
 	if err := w.Outdated(w.actor, c.IdempotencyKey, c.SentAfter); err != nil {
 		return err
 	}
+	if barred == nil {
+		if err := w.overtaken(c); err != nil {
+			return err
+		}
+	}
 	undated := c.SentAfter == nil
 	if undated {
 		if err := w.Receipts().Undated.CheckRoom(owner); err != nil {

@@ -16,6 +16,9 @@ type ImportDisk struct {
 	Upload  vm.Upload `cbor:"2,keyasint,omitempty"`
 	Host    id.Host   `cbor:"3,keyasint,omitempty"`
 	SizeMiB int       `cbor:"4,keyasint,omitempty"`
+	// Replaces, unless zero, is the disk that the VM had when the Upload began, and Boot was the VM's then.
+	Replaces id.Disk `cbor:"8,keyasint,omitempty"`
+	Boot     uint32  `cbor:"9,keyasint,omitempty"`
 	// Unproved says that the Upload may have been only the layer of a disk.
 	Unproved bool `cbor:"7,keyasint,omitempty"`
 	// Kept is for operators, since nothing proves whose a kept disk was, unless it is one that this VM had before an import.
@@ -65,6 +68,8 @@ func (e *ImportDisk) apply(ed *Editor) *model.Error {
 		return store.NotOff(v, "replaced")
 	case e.Upload != 0 && e.Host != v.Host:
 		return model.Refuse(model.CodeConflict, "vm", "VM %s has been placed anew since the import began", v.Name)
+	case e.Replaces != 0 && (e.Replaces != v.Disk || e.Boot != v.Boot):
+		return model.Refuse(model.CodeConflict, "vm", "VM %s has been started, stopped or given another disk since the import began", v.Name)
 	case !h.ReachesStore():
 		return model.Refuse(model.CodeConflict, "vm", "the host of VM %s is down or lacks its store", v.Name)
 	}

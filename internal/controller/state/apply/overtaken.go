@@ -1,0 +1,56 @@
+package apply
+
+import (
+	"github.com/palisade-cloud/palisade/internal/controller/state/change"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+)
+
+// overtaken refuses an attempt that would destroy something which has changed since its date. A paused controller can submit
+// one long after its client has given up and gone on. The refusal is no answer to the key, so a client that still waits sends a newer date.
+func (w *write) overtaken(c *Command) *model.Error {
+	if c.SentAfter == nil {
+		return nil
+	}
+	switch date := *c.SentAfter; {
+	case c.Change != nil:
+		for i := range c.Change.Edits {
+			if ref := endangeredBy(&c.Change.Edits[i]); ref != nil {
+				if v := w.VM(c.Change.Tenant, *ref); v != nil && v.Version > date {
+					return changedSince("vm")
+				}
+			}
+		}
+	case c.DeleteSnapshot != nil:
+		if s := w.DiskSnapshot(c.DeleteSnapshot.Tenant, c.DeleteSnapshot.Snapshot); s != nil && s.Version > date {
+			return changedSince("snapshot")
+		}
+	case c.DeleteTenant != nil && w.TenantOrNone(c.DeleteTenant.Tenant).GroupsVersion > date: // as that of a later tenant of its name is
+		return changedSince("tenant")
+	case c.SetRepository != nil && w.Repository().Version > date:
+		return changedSince("address")
+	}
+	return nil
+}
+
+// endangeredBy returns the VM whose data an edit can destroy, now or by a setting.
+// An upload may take hours, and cannot be sent again, so it has a finer condition of its own.
+func endangeredBy(e *change.Edit) *model.VMRef {
+	switch {
+	case e.DeleteVM != nil:
+		return e.DeleteVM
+	case e.ResetDisk != nil:
+		return e.ResetDisk
+	case e.RecoverVM != nil:
+		return e.RecoverVM
+	case e.ImportDisk != nil && e.ImportDisk.Upload == 0:
+		return &e.ImportDisk.VM
+	case e.UpdateVM != nil && e.UpdateVM.Safeguards != nil:
+		return &e.UpdateVM.VM
+	}
+	return nil
+}
+
+// changedSince names a field, by which a client knows that no attempt with this date has been applied.
+func changedSince(field string) *model.Error {
+	return model.Refuse(model.CodeOutdated, field, "nothing was changed: the attempt is dated before the last change to what it would replace or delete; send it again with a newer date")
+}
