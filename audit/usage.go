@@ -21,6 +21,7 @@ const (
 type bill struct {
 	Period span
 	Gaps   []span
+	Untold []span
 	VMs    map[string]client.VMUsage // by name
 }
 
@@ -71,6 +72,9 @@ func (a *audit) tryUsage(ctx context.Context) error {
 			}
 			for _, gap := range page.Gaps {
 				b.Gaps = append(b.Gaps, span{gap.From.Sub(began), gap.To.Sub(began)})
+			}
+			for _, gap := range page.Untold {
+				b.Untold = append(b.Untold, span{gap.From.Sub(began), gap.To.Sub(began)})
 			}
 			for _, row := range page.Items {
 				if row.Name != "" {
@@ -142,6 +146,13 @@ func (c *checker) hours(b bill, name string, creation, deletion *change) {
 		return d
 	}
 	born, died, row := dated(creation), dated(deletion), b.VMs[name]
+	for _, unwatched := range b.Untold { // Only its host can have dated what happened then.
+		for _, end := range []*span{&born, &died} {
+			if end.From <= unwatched.To && unwatched.From <= end.To {
+				*end = span{min(end.From, unwatched.From), max(end.To, unwatched.To)}
+			}
+		}
+	}
 	least, most := counted(born.To, died.From), counted(born.From, died.To)
 	got := time.Duration(row.AddressHours * float64(time.Hour)).Round(time.Second)
 	c.expect(usageTold, least <= got && got <= most && row.CPUHours <= row.AddressHours, func() string {

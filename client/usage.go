@@ -13,7 +13,7 @@ type UsagePage struct {
 	From   time.Time  `json:"from"`
 	To     time.Time  `json:"to" doc:"The end that was asked for or, if that is earlier, the end of what is recorded so far. That second is not included."`
 	Gaps   []UsageGap `json:"gaps" doc:"The times for which nothing is counted. Only the first page has them."`
-	Untold []UsageGap `json:"untold,omitempty" doc:"The times that are counted, but for which some VMs may have no row. Only the first page has them."`
+	Untold []UsageGap `json:"untold,omitempty" doc:"The times that are counted, but for which some rows may be missing or short. Only the first page has them."`
 	Items  []VMUsage  `json:"items"`
 	Next   string     `json:"next,omitempty" doc:"The cursor of the next page. Absent on the last. A page that has one may still be short, or empty."`
 }

@@ -115,7 +115,7 @@ func describeUsage(t Table, report *client.UsagePage) {
 		t.Line("gap: nothing is counted from %s until %s: %s", shown(gap.From), shown(gap.To), gap.Reason)
 	}
 	for _, gap := range report.Untold {
-		t.Line("gap: VMs may be missing from %s until %s: %s", shown(gap.From), shown(gap.To), gap.Reason)
+		t.Line("gap: some usage may be missing from %s until %s: %s", shown(gap.From), shown(gap.To), gap.Reason)
 	}
 }
 

@@ -26,16 +26,19 @@ After about an hour only each hour's sum is kept. A period that does not end on 
 
 ## Gaps
 
-- before the first record, which begins with release 0.4;
-- while all the controllers are stopped, or have no quorum for over 15 s. Unless the leader is stopped first, that begins with the last record, up to 10 s earlier, or a minute with over 20,000 VMs;
+The first record is of release 0.4. Outages of releases before 0.7.0 stay gaps.
 
-Once a controller has failed for 90 s to record usage, or to keep its copy, `palisade status` names it and the cause, and its metric `palisade_usage_failing` is 1. No hours are lost if recording resumes within three minutes.
+A time is unwatched while all the controllers are stopped, or have no quorum for over 15 s. Unless the leader is stopped first, that begins with the last record, up to 10 s earlier, or a minute with over 20,000 VMs.
+Each asset gets the lesser of what it held at the two ends, and each VM what its host saw. A VM that has been deleted since gets only the time for which its host saw it run.
+If the time is over an hour long and only wall clocks or the operator have told its length, only the hosts' records count, and it stays `untold`. So does a time in which a host was off.
+
+Once a controller has failed for 90 s to record usage, or to keep its copy, `palisade status` names it and the cause, and its metric `palisade_usage_failing` is 1. After three minutes, the time counts as unwatched.
 
 A host can hold a lease from the witnesses while the controllers do not hear it, as in a restore's review. Its VMs then get `unknown_hours` in place of CPU and memory hours.
 Each host keeps its own record of what ran. Once the leader has collected that, the same period's report has those hours. Only a time for which no host has a record of the VM stays unknown.
 
 A VM that was moved or created after the backup also gets the review's hours from the host that had it, up to that host's rejoining. Floating addresses are counted as the backup has them.
-Until every host has told what it ran then, the report says that VMs may be missing for that time. The API lists such times as `untold`.
+Until every host has told what it ran then, the report says that some usage may be missing for that time. The API lists such times as `untold`.
 
 A VM has `bytes_incomplete` if its host, or one that it has just left, was not heard or has lost a count. A power cut loses [up to 2 s of bytes](../../docs/guarantees.md#assumptions). An agent that is killed loses none, unless over 128 VMs have ended since it could last write to its disk. A host that never returns, or comes back with an old or empty `data/`, loses all that was not collected.
 The leader collects from a drained host at once, and that host's agent waits up to 10 s for this before it stops.

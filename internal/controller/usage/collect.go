@@ -24,7 +24,9 @@ type collection struct {
 	mu sync.Mutex
 	// committed is the handover of the last sheet that every later leader will know. Only that may make a host forget a batch.
 	committed handover
-	offers    map[id.Host]offer
+	// through is that sheet's end.
+	through Second
+	offers  map[id.Host]offer
 	// unheard has the hosts whose last call failed.
 	unheard map[id.Host]bool
 }
@@ -82,6 +84,9 @@ func (k *Keeper) collect(ctx context.Context, h id.Host) (_ vm.Batch, heard bool
 	c := &k.collection
 	c.mu.Lock()
 	asked := vm.Collect{Book: c.committed.Book, Booked: c.committed.Booked[h], Now: k.Time().Unix(), RunsSince: c.committed.Open.unseenSince(h)}
+	if asked.RunsSince == 0 && c.through < Second(asked.Now)-memory {
+		asked.RunsSince = asked.Now // A host that is asked for no runs forgets its old ones, which the next sheet may need.
+	}
 	c.mu.Unlock()
 	answer, err := k.CallHost(ctx, h, vm.Call{Collect: &asked})
 	c.mu.Lock()
@@ -114,8 +119,8 @@ func (c *collection) book(h *handover, in Period, st *store.View) (rows []row, u
 	return rows, maps.Clone(c.unheard)
 }
 
-func (c *collection) commit(h handover) {
+func (c *collection) commit(h handover, through Second) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.committed = h
+	c.committed, c.through = h, through
 }

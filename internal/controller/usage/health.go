@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// troubleAfter outlasts one failed sheet of a large cluster. It is half of a meter's memory, so it warns before any hours are lost.
+// troubleAfter outlasts one failed sheet of a large cluster. It is half of a meter's memory, so it warns while all can still be recorded.
 const troubleAfter = 90 * time.Second
 
 // setback is a run of attempts at one kind of work, of which none has succeeded.
@@ -43,7 +43,7 @@ func (k *Keeper) Trouble() string {
 	oneLine := strings.NewReplacer("\n", "; ").Replace
 	_, leads := k.Term()
 	if lasted, cause := k.recording.lasted(); leads && lasted >= troubleAfter {
-		return oneLine(fmt.Sprintf("has recorded no usage for %v, which leaves a gap in the bills: %v", lasted.Round(time.Second), cause))
+		return oneLine(fmt.Sprintf("has recorded no usage for %v, which holds up the bills: %v", lasted.Round(time.Second), cause))
 	}
 	if lasted, cause := k.copying.lasted(); lasted >= troubleAfter {
 		return oneLine(fmt.Sprintf("has failed to keep its copy of the usage for %v: %v", lasted.Round(time.Second), cause))

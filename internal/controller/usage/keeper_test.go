@@ -137,12 +137,11 @@ func playFaults(t *testing.T, seed uint64) {
 	all.To = now() - 30
 
 	totals, gaps := w.usage(0, Query{Period: all})
-	recorded := all.length()
-	for _, gap := range gaps {
-		recorded -= gap.length()
-	}
-	equal(t, "most of it is recorded", recorded > all.length()/2, true)
-	equal(t, "the CPU seconds", totals["steady"].Seconds[model.HeldCPUs], 2*uint64(recorded))
+	equal(t, "the gaps", len(gaps), 0)
+	watched := all.length() - totals["steady"].Unknown // Its host keeps no record of runs.
+	equal(t, "most of it is watched", watched > all.length()/2, true)
+	equal(t, "the CPU seconds", totals["steady"].Seconds[model.HeldCPUs], 2*uint64(watched))
+	equal(t, "the address's seconds", totals["steady"].Seconds[model.HeldAddresses], uint64(all.length()))
 	equal(t, "the bytes", totals["steady"].Traffic, w.port.Traffic)
 	for n := range w.nodes {
 		others, otherGaps := w.usage(n, Query{Period: all})

@@ -94,7 +94,7 @@ func (k *Keeper) record(ctx context.Context, m *meter) error {
 	if _, err := k.confirm(ctx, term); err != nil {
 		return err
 	}
-	k.collection.commit(h)
+	k.collection.commit(h, next.To)
 	hosts := st.HostIDs()
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] }) // Brief leaders must not all ask the same few.
 	offerTo(k.sweeps, hosts)
@@ -139,27 +139,42 @@ func (k *Keeper) writeAfter(ctx context.Context, last sheet, h *handover, m *met
 	earlier := k.borrow(ctx, Period{last.To, own.From})
 	known := Period{earlier.From, own.To}
 	next := sheet{Period: Period{last.To, known.To}, recorded: known.length(), rank: k.rank}
-	var gaps []Period
-	if gap := (Period{last.To, known.From}); gap.length() > longestClaim || h.Epoch != epoch {
-		next.From, h.Epoch, h.Book = known.From, epoch, vm.Book(rand.Uint64())
+	gap, restored := Period{last.To, known.From}, h.Epoch != epoch
+	if restored || isGuessed(gap, m.scene.Calendar()) {
 		for _, open := range h.Open {
 			open.Unseen = nil
 		}
-	} else if gap.length() > 0 {
-		gaps = append(gaps, gap)
 	}
-	raised := m.questions(own)
+	if restored || gap.length() > longestClaim {
+		next.From, h.Epoch, h.Book = known.From, epoch, vm.Book(rand.Uint64())
+	}
+	raised, borrowed := m.questions(own), earlier.rows()
 	raised.add(earlier.Questions)
+	strays := raised.strayRows()
+	var unwatched []row
+	if !restored && gap.length() > 0 {
+		rows, asked, err := k.fill(last, gap, m.scene, func(add func(*row)) {
+			for i := range borrowed {
+				add(&borrowed[i])
+			}
+			m.rows(own, nil, add)
+		})
+		if err != nil {
+			return next, err
+		}
+		raised.add(asked)
+		unwatched, next.recorded, next.reach = rows, next.length(), next.From-gap.From
+	}
 	h.Open.add(raised)
 	h.noteFirstVMs(m, known.From)
 	booked, unheard := k.collection.book(h, own, m.scene.View)
-	others := slices.Concat(earlier.rows(), raised.strayRows(), booked, h.Open.giveUp(own, m.scene.View, unheard))
+	others := slices.Concat(unwatched, borrowed, strays, booked, h.Open.giveUp(own, m.scene.View, unheard))
 	for _, r := range booked {
 		for _, s := range r.spans {
 			next.reach = max(next.reach, next.From-s.From)
 		}
 	}
-	return next, k.write(next, gaps, *h, func(add func(*row)) error {
+	return next, k.write(next, nil, *h, func(add func(*row)) error {
 		rest := pause.Stints(ctx)
 		woven, flush := weave(others, func(r *row) {
 			if add(r); !k.finishing.Load() {

@@ -72,7 +72,7 @@ type Page struct {
 	Next model.Asset
 	// Gaps are the times with no record, in order. Only the first page has them.
 	Gaps []Period
-	// Untold are the times in which a host may have run VMs that the report lacks. They are likewise in order, and on the first page.
+	// Untold are the times whose count may lack a VM that a host ran, or something that changed unwatched. They are likewise in order, and on the first page.
 	Untold []Period
 	// Begins is the start of the oldest record.
 	Begins Second
@@ -95,10 +95,11 @@ func (v *View) Report(q Query) (page Page, _ error) {
 	sheets := slices.DeleteFunc(slices.Clone(v.own), func(s sheet) bool { return !bears(s) })
 	err := v.store.reading(sheets, func(files []*file) (err error) {
 		if q.After == (model.Asset{}) {
-			page.Gaps = gapsOf(files, holes(sheets, q.Period), q.Period)
-			if page.Untold, err = untoldIn(files, q.Period); err != nil {
+			var counted []Period
+			if page.Untold, counted, err = untoldIn(files, q.Period); err != nil {
 				return err
 			}
+			page.Gaps = without(gapsOf(files, holes(sheets, q.Period), q.Period), counted)
 		}
 		for _, f := range files {
 			f.later = !f.overlaps(kept)
@@ -166,6 +167,19 @@ func gapsOf(files []*file, gaps []Period, in Period) []Period {
 		gaps = append(gaps, f.gaps()...)
 	}
 	return union(gaps, in)
+}
+
+// without returns the parts of some gaps that no counted time covers.
+func without(gaps, counted []Period) (left []Period) {
+	for _, gap := range gaps {
+		for _, c := range append(union(counted, gap), Period{gap.To, gap.To}) {
+			if gap.From < c.From {
+				left = append(left, Period{gap.From, c.From})
+			}
+			gap.From = c.To
+		}
+	}
+	return left
 }
 
 // union returns, in order, the parts of a period that some gaps cover.

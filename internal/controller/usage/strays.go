@@ -35,30 +35,32 @@ func listStrays(s stay, o offer, told Second, st *store.View) []row {
 	in := Period{s.From, s.To}
 	rows := []row{{Asset: s.asset()}}
 	var unlisted []Period
+	unwatched := s.asset() != straysOf(id.Host(s.VM))
 	for _, run := range o.Runs {
 		r, ran := row{Asset: assetOf(run)}, spanOf(run, in)
 		if run.VM == vm.Unlisted {
 			unlisted = append(unlisted, ran.Period)
-		} else if run.Name != "" || run.Size != (vm.Size{}) { // Any other may be a guest that has moved away.
+			continue
+		}
+		// A guest with no name may have moved away. Unless a restore has undone it, one that the state lacks may have been deleted long ago.
+		if run.Size != (vm.Size{}) || run.Name != "" && (!unwatched || st.OwnerOfVM(run.VM) != 0) {
 			tenant, _ := st.Tenant(run.Tenant)
 			ran.holds[model.HeldDiskMiB], ran.holds[model.HeldAddresses] = run.DiskMiB, 1
 			if r.addSpan(ran); run.Name != "" {
-				rename(&r, tenant.Name, run.Name)
+				rename(&r, tenant.Name+string(tenant.Labels), run.Name)
 			}
 			rows = append(rows, r)
 		}
 	}
 	rest := in.within(Period{Second(o.WholeSince), told})
-	for _, gap := range union(unlisted, rest) {
-		rows[0].addSpan(span{Period: Period{rest.From, gap.From}, evidence: recounted})
-		rest.From = gap.To
+	for _, listed := range without([]Period{rest}, unlisted) {
+		rows[0].addSpan(span{Period: listed, evidence: recounted})
 	}
-	rows[0].addSpan(span{Period: rest, evidence: recounted})
 	return rows
 }
 
-// untoldIn returns the parts of a period for which some host has not listed its strays.
-func untoldIn(files []*file, in Period) (untold []Period, _ error) {
+// untoldIn returns the parts of a period whose rows may lack something, and the unwatched times that are counted.
+func untoldIn(files []*file, in Period) (untold, counted []Period, _ error) {
 	err := mergeRows(files, model.Asset{}, func(r *row) bool {
 		if !isStrays(r.Asset) {
 			return false
@@ -67,8 +69,11 @@ func untoldIn(files []*file, in Period) (untold []Period, _ error) {
 			if s.evidence == unseen {
 				untold = append(untold, s.Period)
 			}
+			if r.Asset == filled {
+				counted = append(counted, s.Period)
+			}
 		}
 		return true
 	})
-	return union(untold, in), err
+	return union(untold, in), counted, err
 }

@@ -191,14 +191,14 @@ func presentUsage(c *frame.Caller, cal model.Calendar, period usage.Period, page
 		out.Next = c.Cursor(fmt.Sprintf(usageCursor, period.From, period.To, next.Tenant, next.VM, next.Addr))
 	}
 	for _, gap := range page.Gaps {
-		reason := "the controllers were down, or have no record of it"
+		reason := "the controllers have no record of it"
 		if gap.To <= page.Begins {
 			reason = "it is before the oldest record"
 		}
 		out.Gaps = append(out.Gaps, client.UsageGap{From: gap.From.Date(cal), To: gap.To.Date(cal), Reason: reason})
 	}
 	for _, gap := range page.Untold {
-		out.Untold = append(out.Untold, client.UsageGap{From: gap.From.Date(cal), To: gap.To.Date(cal), Reason: "after a restore, a host has not said whether it ran VMs that the backup lacks"})
+		out.Untold = append(out.Untold, client.UsageGap{From: gap.From.Date(cal), To: gap.To.Date(cal), Reason: "no controller watched it, and the hosts have not told all that changed in it"})
 	}
 	for i := range page.Totals {
 		out.Items[i] = presentTotal(&page.Totals[i])
