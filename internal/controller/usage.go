@@ -5,9 +5,11 @@ import (
 	"errors"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // newUsageKeeper comes after openHistory, whose way to the other controllers it shares.
@@ -20,6 +22,9 @@ func (c *controller) newUsageKeeper() *usage.Keeper {
 				err = errors.New(model.NoTime)
 			}
 			return c.replica.State(), err
+		},
+		NoteEpochs: func(ctx context.Context, former []id.Epoch) {
+			_, _ = c.Submit(ctx, &apply.Command{FormerEpochs: former}) // else next time
 		},
 		Term: func() (uint64, bool) {
 			l := c.leadership.Load()

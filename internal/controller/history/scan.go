@@ -48,6 +48,8 @@ type View struct {
 	reached id.Version
 	open    *writer  // of the last span, if that was open
 	tail    *os.File // its file, which may be renamed meanwhile
+	// former, unless nil, is the last record of an earlier tenant with the reader's id.
+	former *model.Record
 	// last is the sealed file that was read last, and its index once that has been opened. A page of the trail looks there for each entry's sequel.
 	last  openSegment
 	frame bytes.Buffer
@@ -256,7 +258,7 @@ func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets
 		if err != nil {
 			return false, err
 		}
-		if r == nil || !Matches(r, q.Keys) && (q.Or == nil || !Matches(r, []Key{*q.Or})) {
+		if r == nil || v.isFormers(r) || !Matches(r, q.Keys) && (q.Or == nil || !Matches(r, []Key{*q.Or})) {
 			continue
 		}
 		if abridged != nil && (!isPart || r.Version != abridged.Version || r.Tenant != abridged.Tenant) {

@@ -138,7 +138,7 @@ func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	noEffects := []string{
 		"settings", "disks", "chores", "schedules", "spent identities", "retired secrets", "followers", "awaited records", "operations", "debts",
 		"domains", // Each shows in the rules that have it.
-		"Issued", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "ServedSince", "IdentitiesForgotten", "ForgetsIdentities", "ForgottenFailure",
+		"Issued", "FormerEpochs", "Freed", "FormerPools", "Clock", "ControllersChanged", "RemovedImages", "UnsettledAt", "ServedSince", "IdentitiesForgotten", "ForgetsIdentities", "ForgottenFailure",
 	}
 	settings := each(fingerprint.Fields(reflect.TypeFor[model.Settings]()), func(f fingerprint.Field) string { return f.Name })
 	for _, stored := range append(each(store.Kinds, store.Kind.Name), settings...) {

@@ -252,6 +252,7 @@ func (w *world) start(n int) {
 		Peers: func() ([]Peer, int) {
 			return []Peer{{fmt.Sprint((n + 1) % 3), true}, {fmt.Sprint((n + 2) % 3), true}}, 1
 		},
+		NoteEpochs: func(_ context.Context, former []id.Epoch) { w.apply(apply.Command{FormerEpochs: former}) },
 		Term: func() (term uint64, leads bool) {
 			w.locked(func() { term, leads = w.term, w.leader == n })
 			return term, leads

@@ -28,6 +28,8 @@ type Config struct {
 	// Peers returns the other controllers, and how many voters among them make a majority with this one.
 	Peers    func() (others []Peer, needed int)
 	CallHost func(context.Context, id.Host, vm.Call) (vm.Answer, error)
+	// NoteEpochs logs that some epochs have issued ids.
+	NoteEpochs func(context.Context, []id.Epoch)
 	// Client and Secret are for calls between controllers.
 	Client *http.Client
 	Secret string
@@ -67,7 +69,7 @@ func NewKeeper(store *Store, cfg Config) *Keeper {
 // Run returns when ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){k.watchLoop, k.writeLoop, k.collectLoop, k.drainLoop, k.copyLoop, k.scrubLoop} {
+	for _, loop := range []func(context.Context){k.watchLoop, k.writeLoop, k.collectLoop, k.drainLoop, k.copyLoop, k.scrubLoop, k.epochLoop} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -45,7 +45,9 @@ func lookBack(ctx context.Context, s *frame.Server, moment string, keys []histor
 		} else if past.Version, err = v.VersionAt(ctx, at, s.Now(), keys...); err != nil {
 			return err
 		}
-		past.Version = min(past.Version, newest)
+		if past.Version = min(past.Version, newest); v.Hides(past.Version) {
+			return frame.Fail(client.CodeNoHistory, "at", "the tenant did not exist then")
+		}
 		err = work(ctx, v, past, at)
 		return cmp.Or(past.Err, err) // after that error nothing is found
 	})

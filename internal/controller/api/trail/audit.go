@@ -68,12 +68,22 @@ func InHistory(ctx context.Context, s *frame.Server, work func(ctx context.Conte
 		ctx, cancel := context.WithTimeout(history.WithPayer(ctx, c.Expect), historyTime)
 		defer cancel()
 		var newest id.Version
-		s.Backend.Peek(func(st *store.View) { newest = st.Ledger().Version() })
+		var heir model.Tenant // It may have the id of a deleted tenant.
+		s.Backend.Peek(func(st *store.View) {
+			if newest = st.Ledger().Version(); len(st.FormerEpochs()) > 0 {
+				heir, _ = st.Tenant(c.Tenant)
+			}
+		})
 		v, err := s.Opts.History.View(ctx, newest)
 		if err != nil {
 			return err
 		}
 		defer v.Close()
+		if heir.Created != 0 {
+			if err := v.HideFormer(ctx, heir); err != nil {
+				return err
+			}
+		}
 		return work(ctx, v, newest)
 	})
 	if missing, ok := errors.AsType[*history.MissingError](err); ok {

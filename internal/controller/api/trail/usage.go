@@ -1,6 +1,7 @@
 package trail
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -119,7 +120,7 @@ func (s routes) reportUsage(ctx context.Context, tenant string, in *frame.Paged,
 		if err != nil {
 			return frame.Fail(client.CodeUnavailable, "", "this controller has yet to copy some of that usage from the others, or cannot read it: try again")
 		}
-		s.Backend.Peek(func(st *store.View) { relabel(st, page.Totals) })
+		s.Backend.Peek(func(st *store.View) { page.Totals = relabel(st, page.Totals, q.Tenant) })
 		out.Body = presentUsage(c, present.Calendar, q.Period, page)
 		if in.Last == "" && !asked.To.IsZero() && q.To < period.To {
 			out.Body.Gaps = append(out.Body.Gaps, client.UsageGap{From: q.To.Date(present.Calendar), To: period.To.Date(present.Calendar), Reason: "it is not recorded yet"})
@@ -177,12 +178,18 @@ func findEvenDeleted(st *store.View, ref string) (id.Tenant, string) {
 }
 
 // relabel gives the tenants that still exist their present labels, so that a label which is mended shows on old bills too.
-func relabel(st *store.View, totals []usage.Total) {
-	for i := range totals {
-		if t := st.TenantEntry(totals[i].Tenant); t != nil {
-			totals[i].TenantLabels = t.Labels
+// Rows under another name are a deleted tenant's, whose id a release before 0.7.0 has given away. The report of one tenant leaves those out.
+func relabel(st *store.View, totals []usage.Total, only id.Tenant) (shown []usage.Total) {
+	for _, total := range totals {
+		t := st.TenantEntry(total.Tenant)
+		if t != nil && cmp.Or(total.TenantName, t.Name) == t.Name {
+			total.TenantLabels = t.Labels
+		} else if t != nil && only != 0 {
+			continue
 		}
+		shown = append(shown, total)
 	}
+	return shown
 }
 
 func presentUsage(c *frame.Caller, cal model.Calendar, period usage.Period, page usage.Page) client.UsagePage {

@@ -141,6 +141,9 @@ func (w *write) run(c *Command) *model.Error {
 	case c.ReturnFloating != nil:
 		w.returnFloating()
 		return nil
+	case c.FormerEpochs != nil:
+		w.noteEpochs(c.FormerEpochs...)
+		return nil
 	case c.Suspend != nil:
 		w.suspendAll(c.Suspend)
 		return nil
@@ -277,6 +280,7 @@ func (w *write) restore(r *Restore) *model.Error {
 	w.raise(r.Revision)
 	stillResting := w.Settings().Network.PoolsAfter != 0 && (w.Ledger().Restoring() || w.RestAfterRestore(w.at) > 0)
 	backup := w.version - 1
+	w.noteEpochs(w.Ledger().Epoch())
 	w.Ledger().Restore(r.Epoch, r.AtLeast)
 	w.version = w.Ledger().Version()
 	if !stillResting {

@@ -62,6 +62,8 @@ type Command struct {
 	Suspend       *Suspend      `cbor:"733,keyasint,omitempty"`
 	// ReturnFloating ends the rest of some addresses that a restore has doubted.
 	ReturnFloating *struct{} `cbor:"580,keyasint,omitzero"`
+	// FormerEpochs are those that the record of usage names, and the state lacks.
+	FormerEpochs []id.Epoch `cbor:"1090,keyasint,omitempty"`
 	// CloseConsole comes from the controller that relayed the session.
 	CloseConsole *model.CloseConsole `cbor:"411,keyasint,omitempty"`
 

@@ -87,11 +87,11 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 	has1 |= pack.Bit(x.AcceptDisk != 0, 56)
 	has1 |= pack.Bit(x.SetClock != nil, 57)
 	has1 |= pack.Bit(x.StartClock != 0, 58)
-	has1 |= pack.Bit(x.BeginChores != nil, 59)
-	has1 |= pack.Bit(x.SetAPICertificate != nil, 60)
-	has1 |= pack.Bit(x.RunSchedules != nil, 61)
-	has1 |= pack.Bit(x.SignIn != nil, 62)
-	has1 |= pack.Bit(x.LabelTenant != nil, 63)
+	has1 |= pack.Bit(len(x.FormerEpochs) > 0, 59)
+	has1 |= pack.Bit(x.BeginChores != nil, 60)
+	has1 |= pack.Bit(x.SetAPICertificate != nil, 61)
+	has1 |= pack.Bit(x.RunSchedules != nil, 62)
+	has1 |= pack.Bit(x.SignIn != nil, 63)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = appendPackedModelRequestID(b, &x.Request)
@@ -281,26 +281,35 @@ func appendPackedCommand(b []byte, x *Command) []byte {
 		b = pack.AppendNumber(b, uint64(x.StartClock))
 	}
 	if has1&(1<<59) != 0 {
+		b = pack.AppendNumber(b, uint64(len(x.FormerEpochs)))
+		for i6 := range x.FormerEpochs {
+			b = append(b, make([]byte, 8)...)
+			item, raw := &x.FormerEpochs[i6], (*[8]byte)(b[len(b)-8:])
+			binary.LittleEndian.PutUint64(raw[0:], uint64((*item)))
+		}
 	}
 	if has1&(1<<60) != 0 {
-		b = appendPackedSetAPICertificate(b, &(*x.SetAPICertificate))
 	}
 	if has1&(1<<61) != 0 {
+		b = appendPackedSetAPICertificate(b, &(*x.SetAPICertificate))
 	}
 	if has1&(1<<62) != 0 {
-		b = appendPackedSignIn(b, &(*x.SignIn))
 	}
 	if has1&(1<<63) != 0 {
+		b = appendPackedSignIn(b, &(*x.SignIn))
+	}
+	var has7 uint64
+	has7 |= pack.Bit(x.LabelTenant != nil, 0)
+	has7 |= pack.Bit(x.DefaultQuotas != nil, 1)
+	has7 |= pack.Bit(x.CutPowerOnDisk != 0, 2)
+	b = pack.AppendNumber(b, has7)
+	if has7&(1<<0) != 0 {
 		b = appendPackedLabelTenant(b, &(*x.LabelTenant))
 	}
-	var has6 uint64
-	has6 |= pack.Bit(x.DefaultQuotas != nil, 0)
-	has6 |= pack.Bit(x.CutPowerOnDisk != 0, 1)
-	b = pack.AppendNumber(b, has6)
-	if has6&(1<<0) != 0 {
+	if has7&(1<<1) != 0 {
 		b = appendPackedSetQuotas(b, &(*x.DefaultQuotas))
 	}
-	if has6&(1<<1) != 0 {
+	if has7&(1<<2) != 0 {
 		b = pack.AppendNumber(b, uint64(x.CutPowerOnDisk))
 	}
 	return b
@@ -541,29 +550,37 @@ func readPackedCommand(r *pack.Reader, x *Command) {
 		x.StartClock = model.Date(r.Number())
 	}
 	if has1&(1<<59) != 0 {
-		x.BeginChores = new(struct{})
+		x.FormerEpochs = make([]id.Epoch, r.Count(8))
+		all8 := r.Take(8 * len(x.FormerEpochs))
+		for i7 := range x.FormerEpochs {
+			item, raw := &x.FormerEpochs[i7], (*[8]byte)(all8[8*i7:])
+			(*item) = id.Epoch(binary.LittleEndian.Uint64(raw[0:]))
+		}
 	}
 	if has1&(1<<60) != 0 {
+		x.BeginChores = new(struct{})
+	}
+	if has1&(1<<61) != 0 {
 		x.SetAPICertificate = new(SetAPICertificate)
 		readPackedSetAPICertificate(r, &(*x.SetAPICertificate))
 	}
-	if has1&(1<<61) != 0 {
+	if has1&(1<<62) != 0 {
 		x.RunSchedules = new(RunSchedules)
 	}
-	if has1&(1<<62) != 0 {
+	if has1&(1<<63) != 0 {
 		x.SignIn = new(SignIn)
 		readPackedSignIn(r, &(*x.SignIn))
 	}
-	if has1&(1<<63) != 0 {
+	has9 := r.Mask(3)
+	if has9&(1<<0) != 0 {
 		x.LabelTenant = new(LabelTenant)
 		readPackedLabelTenant(r, &(*x.LabelTenant))
 	}
-	has7 := r.Mask(2)
-	if has7&(1<<0) != 0 {
+	if has9&(1<<1) != 0 {
 		x.DefaultQuotas = new(SetQuotas)
 		readPackedSetQuotas(r, &(*x.DefaultQuotas))
 	}
-	if has7&(1<<1) != 0 {
+	if has9&(1<<2) != 0 {
 		x.CutPowerOnDisk = id.Disk(r.Number())
 	}
 }
@@ -5636,6 +5653,7 @@ var (
 		SetClock          *SetClock
 		Suspend           *Suspend
 		ReturnFloating    *struct{}
+		FormerEpochs      []id.Epoch
 		CloseConsole      *model.CloseConsole
 		Settle            *Settle
 		Change            *change.Change
@@ -6446,4 +6464,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0xd00e4d95
+const PackedLayout = 0x42fa9e11

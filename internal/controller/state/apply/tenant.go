@@ -38,9 +38,9 @@ func (w *write) createTenant(c *CreateTenant) *model.Error {
 		return model.Refuse(model.CodeQuota, "", "there are %d tenants already, which is the limit", model.MaxTenants)
 	}
 
-	// A deleted tenant's window and snapshots can outlive it.
+	// A deleted tenant's window, snapshots and kept disks can outlive it.
 	t := change.Issue(w.View, &w.Settings().Issued.Tenants, id.TenantBits, func(t id.Tenant) bool {
-		return w.TenantEntry(t) != nil || w.Ledger().HasWindow(t) || w.DiskSnapshots(t, "", 1, nil).Items != nil
+		return w.TenantEntry(t) != nil || w.Ledger().HasWindow(t) || w.DiskSnapshots(t, "", 1, nil).Items != nil || len(w.KeptWithoutVM(t)) > 0
 	})
 	d := w.newDraft()
 	g := d.NewGroup(t, model.DefaultGroupName)

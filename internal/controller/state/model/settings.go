@@ -9,6 +9,8 @@ import (
 // So replace a list here or append to it, and never change one in place. Pools is the exception: each frozen copy clones it.
 type Settings struct {
 	Issued Counters `cbor:"2,keyasint"`
+	// FormerEpochs have issued ids too, by which history, usage or disks may still be kept. They are in order.
+	FormerEpochs []id.Epoch `cbor:"1090,keyasint,omitempty"`
 	Addresses
 	Network            Network         `cbor:"370,keyasint,omitzero"`
 	Clock              Clock           `cbor:"1080,keyasint,omitzero"`

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -33,6 +34,9 @@ func (s *View) LimitsOf(v *model.VM) vm.Limits { return v.Limits.Or(s.DefaultLim
 
 // Issued says how many ids of each kind have been drawn.
 func (s *View) Issued() model.Counters { return s.settings.Issued }
+
+// FormerEpochs returns the other epochs that are known to have issued ids, in order.
+func (s *View) FormerEpochs() []id.Epoch { return s.settings.FormerEpochs }
 
 // OperatorLimits are those of the DefaultLimits that the operator has set.
 func (s *View) OperatorLimits() vm.Limits { return s.settings.DefaultLimits }
