@@ -67,6 +67,8 @@ type hostSettings struct {
 	// Peers are the hosts that were witnesses then.
 	Peers []netip.AddrPort `json:"peers,omitempty"`
 	HostNetwork
+	// EnrolledAt is the address that the cluster was given then. Releases before 0.7.0 did not note it.
+	EnrolledAt netip.Addr `json:"enrolled_at,omitzero"`
 }
 
 // An Enrolment is a host's identity.
@@ -147,7 +149,7 @@ func CreateHost(ctx context.Context, dir string, invitation access.Access, spec 
 	if err := errors.Join(f.WriteFile(AuthorityFile, []byte(invitation.CA)), f.WriteFile(hostCertFile, []byte(answer.Certificate))); err != nil {
 		return "", err
 	}
-	s := hostSettings{Format: Format, Name: spec.Name, HostID: string(answer.Host), Controllers: answer.Controllers, HostNetwork: network}
+	s := hostSettings{Format: Format, Name: spec.Name, HostID: string(answer.Host), Controllers: answer.Controllers, HostNetwork: network, EnrolledAt: network.Tunnel.Addr()}
 	for _, witness := range answer.Witnesses {
 		peer, err := netip.ParseAddrPort(witness)
 		if err != nil {
@@ -178,6 +180,8 @@ type Host struct {
 	Name string
 	// Peers are the hosts that were witnesses at its enrolment.
 	Peers []netip.AddrPort
+	// EnrolledAt is the address that it enrolled with, if that is known.
+	EnrolledAt netip.Addr
 	HostNetwork
 	*Enrolment
 }
@@ -195,7 +199,7 @@ func OpenHost(dir string) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Folder: f, Name: s.Name, Peers: s.Peers, HostNetwork: s.HostNetwork}
+	h := &Host{Folder: f, Name: s.Name, Peers: s.Peers, EnrolledAt: s.EnrolledAt, HostNetwork: s.HostNetwork}
 	files, err := f.ReadFiles(AuthorityFile, hostCertFile, hostKeyFile)
 	if err == nil {
 		h.Enrolment, err = newEnrolment(s.HostID, s.Controllers, files[0], files[1], files[2])

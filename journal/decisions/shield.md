@@ -71,9 +71,9 @@ The tunnel's address used to count as confirmed at the join. A join can move it,
 
 The rules add two hooks to every host, and the cap adds three calls to each packet for the outside. Their cost has not been measured.
 
-## Why an old backup still forgets an address
+## An old backup forgets an address
 
-In `old-backup-forgets-address`, a host gained an address before its upgrade, so its first list has it. A backup from before that gain is restored, and the host is declared off. It then boots, and has yet to rejoin. This was reasoned through, and nothing was built.
+In `old-backup-forgets-address`, a host gained an address before its upgrade, so its first list has it. A backup from before that gain is restored, and the host is declared off. It then boots, and has yet to rejoin. For 0.6.0 this was reasoned through, and nothing was built.
 
 **The host cannot close it.** In another run it boots after a power cut, the controllers are down, and a far operator calls that address. The host has the same disk and hears from nobody in both runs, and both callers arrive with a low TTL. So it must admit both or neither.
 
@@ -88,4 +88,7 @@ In `old-backup-forgets-address`, a host gained an address before its upgrade, so
 | Refuse old backups once a cluster is upgraded | A new machine cannot know of the upgrade, and the old backup may be the only one. |
 | Close every open network to VMs while a host of an old backup is declared off | It is sound, and locks no operator out. But one dead host would cut every tenant off from the Internet until it is removed, which gives up its disks. A removed host that boots is as open as before. |
 
-So each way either locks an operator out, leaves the leak, or stops all tenants for a dead host. The missing fact is known only to the operator, who can close the address before switching the host on. The row ends with the last backup of a release before 0.6.
+So each way has a cost, and 0.6.0 left the leak. **0.7.0 builds the first,** since its lock-out was overstated: a far operator gets in by raising the TTL or from a management network, as at any new address.
+
+Building it showed that the first list was never safe on a new host either. A backup between the enrolment and the first report lacks all of it but the tunnel's address. And an upgraded host's tunnel may have moved since an old backup. So only the address that a host enrolled with outlasts a boot. `agent join` notes it from 0.7.0 on. Earlier hosts have none.
+The agent dates the rest of an old or a first list by the boot in which it opens it, so an upgrade shuts nobody out until the next boot.

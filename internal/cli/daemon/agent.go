@@ -85,7 +85,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	return agent.Run(ctx, agent.Config{
 		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, Peers: h.Peers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Certificate: h.HostCredentials, Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
-		Names: plane.names, Gateway: plane.gateway, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel), ReachableFile: h.Path(reachable.File), Boot: boot,
+		Names: plane.names, Gateway: plane.gateway, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel), ReachableFile: h.Path(reachable.File), Boot: boot, EnrolledAt: h.EnrolledAt,
 		Tally: tally.Open(plane.filter, filepath.Join(h.DataDir(), "tally"), log),
 		// A host's shutdown stops its guests before its agent, and a restart of the agent does not.
 		HostStops: func() bool { return qemu.HostStops(qemuDir(filepath.Dir(h.DataDir()))) },

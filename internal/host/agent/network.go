@@ -17,7 +17,7 @@ func (d *daemon) watchAddresses() {
 	d.mu.Lock()
 	atStart := d.core.Addresses()
 	d.mu.Unlock()
-	keeper := reachable.OpenOnHost(d.ReachableFile, d.Boot, atStart, d.Log)
+	keeper := reachable.OpenOnHost(d.ReachableFile, d.Boot, d.EnrolledAt, atStart, d.Log)
 	var stuck []policy.Addr
 	for pause.For(d.alive.ctx, time.Second) == nil {
 		addrs, err := d.Addresses()

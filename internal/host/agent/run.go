@@ -59,6 +59,8 @@ type Config struct {
 	Addresses func() ([]policy.Addr, error)
 	// ReachableFile goes with Addresses, and keeps those at which it may take calls in the boot that Boot names.
 	ReachableFile, Boot string
+	// EnrolledAt, if it is known, takes calls in every boot.
+	EnrolledAt netip.Addr
 
 	// Dial must make connections that fail soon once their path is dead.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)

@@ -52,7 +52,7 @@ func newSite(t *testing.T) *site {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), reachable.File)
 	s := &site{T: t, own: []policy.Addr{policy.AddrFrom(enrolled)}}
-	s.keeper = reachable.OpenOnHost(file, "first", s.own, slog.Default())
+	s.keeper = reachable.OpenOnHost(file, "first", enrolled, s.own, slog.Default())
 	s.shield = Shield{Files: []string{file}, Boot: "first", Management: []netip.Prefix{netip.PrefixFrom(office, 32)}}
 	router, err := namespace.New()
 	s.ok(err)
@@ -217,7 +217,7 @@ func TestAfterABootAGainedAddressWaitsForTheClusterAndTheFirstDoesNot(t *testing
 	s.expect("with no daemon", stranger, gained, false)
 	s.expect("with no daemon", stranger, enrolled, true)
 	s.expect("from a management network", office, gained, true)
-	s.keeper = reachable.OpenOnHost(s.shield.Files[0], "second", s.own, slog.Default())
+	s.keeper = reachable.OpenOnHost(s.shield.Files[0], "second", enrolled, s.own, slog.Default())
 	s.hear(nil)
 	s.expect("while the cluster lacks it", stranger, gained, false)
 	s.expect("while the cluster lacks it", stranger, enrolled, true)

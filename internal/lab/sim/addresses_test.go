@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -40,7 +41,7 @@ func takesCalls(t *testing.T, m *host, file string, a policy.Addr) bool {
 }
 
 func takesCallsIn(t *testing.T, boot string, m *host, file string, a policy.Addr) bool {
-	keeper := reachable.OpenOnHost(file, boot, nil, slog.Default())
+	keeper := reachable.OpenOnHost(file, boot, netip.Addr{}, nil, slog.Default())
 	if view, heard := m.agent.core.ReachableView(); heard {
 		keeper.Follow(view, view.Own)
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -210,13 +210,13 @@ func TestAnAddressThatAHostGainedIsShutOnceARestoreHasDeclaredItOff(t *testing.T
 	})
 }
 
-// A host's first list is made at its upgrade, and admits all that it has then. Only a backup of an earlier release can be older than that.
-func TestKnownABackupFromBeforeAHostsFirstListForgetsItsAddress(t *testing.T) {
+// A host's first list is made at its upgrade, and admits all that it has then. A backup of an earlier release can be older than that.
+func TestAnAddressOfAHostsFirstListIsShutOnceARestoreHasDeclaredItOff(t *testing.T) {
 	gained, file := policy.Addr(198<<24|51<<16|100<<8|7), filepath.Join(t.TempDir(), reachable.File)
 	var open bool
 	restoreStory(t, func(w *world, _, second *host) {
 		second.agent.handle(func(now time.Time) { second.agent.core.SetAddresses(now, []policy.Addr{gained}) })
-		reachable.OpenOnHost(file, "first boot", []policy.Addr{gained}, slog.Default())
+		reachable.OpenOnHost(file, "first boot", netip.Addr{}, []policy.Addr{gained}, slog.Default())
 	}, func(w *world, first, second *host) {
 		w.lasting(4*timing.Lease, second.powerOff())
 		w.pass(2 * timing.Lease)
@@ -227,7 +227,9 @@ func TestKnownABackupFromBeforeAHostsFirstListForgetsItsAddress(t *testing.T) {
 			return true
 		})
 	})
-	known.Issue(t, open)
+	if open {
+		t.Error("the address takes calls while the other host lets its VMs reach it")
+	}
 }
 
 func TestNoHostServesInTheHoldIfAnotherHasMovedSinceTheBackup(t *testing.T) {

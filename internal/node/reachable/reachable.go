@@ -26,7 +26,7 @@ type List struct {
 	// Addresses are the machine's own. One stays for as long as the machine has it, so no outage or restore shuts it under a caller.
 	// It goes as soon as the machine has lost it, which is a minute before the cluster is told.
 	Addresses []netip.Addr `json:"addresses"`
-	// Gained are those of a host's Addresses that its first list lacked, each with the latest boot in which the cluster confirmed it.
+	// Gained are those of a host's Addresses that it did not enrol with, each with the latest boot in which the cluster confirmed it, or else in which it was first listed.
 	Gained map[netip.Addr]string `json:"gained,omitempty"`
 }
 
@@ -68,9 +68,19 @@ type Keeper struct {
 }
 
 // OpenOnHost is Open for an agent, whose host may belong to a cluster that is restored while it is off. No controller outlasts a restore.
-func OpenOnHost(path, boot string, own []policy.Addr, log *slog.Logger) *Keeper {
+// Only the address that it enrolled with, if that is known, is in every backup that has the host. So no other outlasts a boot.
+func OpenOnHost(path, boot string, enrolled netip.Addr, own []policy.Addr, log *slog.Logger) *Keeper {
 	k := Open(path, own, log)
-	k.boot = boot
+	dated := &List{Format: format, Addresses: k.list.Addresses, Gained: map[netip.Addr]string{}}
+	for _, a := range dated.Addresses {
+		if confirmedIn, gained := k.list.Gained[a]; gained || a != enrolled {
+			dated.Gained[a] = cmp.Or(confirmedIn, boot)
+		}
+	}
+	if !maps.Equal(dated.Gained, k.list.Gained) {
+		k.save(dated)
+	}
+	k.boot, k.list = boot, dated
 	return k
 }
 
