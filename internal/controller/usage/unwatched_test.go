@@ -76,7 +76,7 @@ func TestAnOutageIsBilledOnceFromTheHostsRecords(t *testing.T) {
 					end := begin(w)
 					w.see(length, db, idle, deleted)
 					end()
-					for _, wait := range []int{60, 1000} { // The sheets are merged by the second time.
+					for _, wait := range []int{60, length / 4} { // After the longest, the sheets are then merged.
 						w.see(wait, db, idle)
 						totals, gaps := w.usage(2, Query{Period: all})
 						n := uint64(all.length())
