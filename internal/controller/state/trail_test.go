@@ -271,7 +271,7 @@ func noteRecorded(c *apply.Command) {
 }
 
 func TestMain(m *testing.M) {
-	const noEffects = "BeginChores SentAfter IfTaken IfQuarantine Settle Note"
+	const noEffects = "BeginChores FormerEpochs SentAfter IfTaken IfQuarantine Settle Note"
 	status := m.Run()
 	if status == 0 && *recordLogs {
 		if err := testsLogs.save(); err != nil {
