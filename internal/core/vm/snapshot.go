@@ -109,7 +109,7 @@ type SnapshotRef struct {
 // SnapshotTask is a kind of order. The numbers are stored and sent, and never change.
 type SnapshotTask uint8
 
-// The tasks. All but the first are sweeps, and are apart so that the outcome of one never passes for that of another.
+// The tasks. All but the first are run as sweeps, and are apart so that the outcome of one never passes for that of another.
 const (
 	TakeSnapshot SnapshotTask = 1
 	SweepFailed  SnapshotTask = 2
@@ -118,6 +118,8 @@ const (
 	SweepAgain SnapshotTask = 4
 	// EncryptSeries first encrypts what releases before 0.6.0 have stored.
 	EncryptSeries SnapshotTask = 5
+	// FindSnapshots deletes nothing. It reads the kept manifests that are later than its Writer, in order, and blames the first that it lacks.
+	FindSnapshots SnapshotTask = 6
 )
 
 // SnapshotJob names one order.

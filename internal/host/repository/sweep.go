@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,8 +20,11 @@ import (
 // writer, and shares only what a kept one has. The sweep also spares what any later manifest that it finds needs, since a
 // log that has been restored from a backup does not know them all. It stops if it cannot tell what one of those needs.
 //
-// An order to encrypt the series does that first.
+// An order to encrypt the series does that first, and one to find its snapshots only looks.
 func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []vm.Object) error {
+	if order.Task == vm.FindSnapshots {
+		return r.findKept(ctx, order, kept)
+	}
 	if order.Task != vm.EncryptSeries {
 		return r.sweep(ctx, order, kept)
 	}
@@ -59,6 +63,19 @@ func (r *Repository) sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 		}
 	}
 	return err
+}
+
+func (r *Repository) findKept(ctx context.Context, order vm.SnapshotOrder, kept []vm.Object) error {
+	b := r.newBuffer()
+	for _, o := range slices.SortedFunc(slices.Values(kept), func(a, b vm.Object) int { return cmp.Compare(a.Writer, b.Writer) }) {
+		if o.Writer <= order.Writer {
+			continue
+		}
+		if _, err := r.readManifest(ctx, vm.SnapshotRef{Series: order.Series, Manifest: o}, b); err != nil {
+			return ofKept(o, err)
+		}
+	}
+	return nil
 }
 
 func ofKept(manifest vm.Object, err error) error {

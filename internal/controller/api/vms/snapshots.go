@@ -203,16 +203,24 @@ func describeRepository(st *store.View, fleet rollout.Overview) client.Repositor
 // SnapshotProblems also tells the operator of damage, which only they can keep from spreading.
 func SnapshotProblems(st *store.View, fleet rollout.Overview) []string {
 	const shown = 3
-	var damaged []string
-	for _, s := range st.NewlyDamaged(shown) {
-		damaged = append(damaged, fmt.Sprintf("%s of tenant %s", s, s.Tenant))
-	}
 	problems := describeRepository(st, fleet).Problems
-	if damaged == nil {
-		return problems
+	if lacking := st.Lacking(shown); lacking != nil {
+		problems = append(problems, "the snapshot repository has been moved to a place that lacks snapshots, such as "+nameSnapshots(lacking)+
+			": copy them from the former place, and then run `palisade snapshot-repository set` again")
 	}
-	return append(problems, "the snapshot repository has lost data, or cannot read it, such as that of "+strings.Join(damaged, ", ")+
-		": check the repository, and then run `palisade snapshot-repository set` again")
+	if damaged := st.NewlyDamaged(shown); damaged != nil {
+		problems = append(problems, "the snapshot repository has lost data, or cannot read it, such as that of "+nameSnapshots(damaged)+
+			": check the repository, and then run `palisade snapshot-repository set` again")
+	}
+	return problems
+}
+
+func nameSnapshots(snapshots []*model.DiskSnapshot) string {
+	var names []string
+	for _, s := range snapshots {
+		names = append(names, fmt.Sprintf("%s of tenant %s", s, s.Tenant))
+	}
+	return strings.Join(names, ", ")
 }
 
 func SnapshotGauges(st *store.View, fleet rollout.Overview, gauge view.GaugeFunc) {

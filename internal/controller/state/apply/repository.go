@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// SetRepository names the place for snapshots, or gives it new keys. While there are snapshots, the place must hold those.
+// SetRepository names the place for snapshots, or gives it new keys. While there are snapshots, the place must have the mark, and those that it lacks stay in doubt.
 type SetRepository struct {
 	Location vm.Location `cbor:"1,keyasint"`
 	// Accept takes the place as it is, even if it lacks them.
@@ -74,6 +74,10 @@ func (w *write) setRepository(c *SetRepository) *model.Error {
 			w.failSnapshot(s, "the operator has changed the snapshot repository")
 		}
 	}
+	if moved && !c.Accept {
+		w.seekSnapshots()
+	}
+	w.hastenSeeks()
 	w.reassignGuestHosts(w.reassign)
 	return nil
 }

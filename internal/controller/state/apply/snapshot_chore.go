@@ -39,7 +39,7 @@ func (w *write) limitChores(t id.Tenant) {
 	var count int
 	var oldest *model.Chore
 	for c := range w.ChoresOf(t) {
-		if c.Plain != 0 {
+		if c.Plain != 0 || c.Seeks {
 			continue
 		}
 		if count++; oldest == nil || cmp.Or(cmp.Compare(oldest.Rounds, c.Rounds), cmp.Compare(c.Writer, oldest.Writer)) < 0 {
@@ -58,7 +58,9 @@ func (w *write) beginChores() {
 			random = model.Mix(random)
 			c.Job = vm.SnapshotJob{ID: id.Snapshot(random | 1), Task: vm.SweepAgain}
 		}
-		if c.Plain != 0 {
+		if c.Seeks {
+			c.Job.Task = vm.FindSnapshots
+		} else if c.Plain != 0 {
 			c.Job.Task = vm.EncryptSeries
 		}
 		w.changeChore(model.Diff[model.Chore]{Before: w.ChoreOf(c.Series), After: c})
@@ -67,6 +69,10 @@ func (w *write) beginChores() {
 
 // endChore leaves it due if it has only missed a snapshot that was deleted since it began, which the next round will not look for.
 func (w *write) endChore(was *model.Chore, failure string, blamed id.Version) {
+	if was.Job.Task == vm.FindSnapshots {
+		w.endSeek(was, failure, blamed)
+		return
+	}
 	if blamed != 0 && !slices.ContainsFunc(w.Kept(was.VM, was.Series.First), func(o vm.Object) bool { return o.Writer == blamed }) {
 		w.callOffChoreAt(was.Host)
 		return

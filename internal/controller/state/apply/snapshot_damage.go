@@ -106,7 +106,7 @@ func (w *write) doubtSnapshots() {
 		}
 	}
 	for i, s := range doubted {
-		s.Suspect, s.MaybeLost, s.Problem = true, true, MaybeLost
+		s.Suspect, s.MaybeLost, s.Problem, s.Presence = true, true, MaybeLost, model.SnapshotPresent
 		w.putSnapshot(s)
 		if i == 0 || doubted[i-1].Tenant != s.Tenant {
 			w.record(s.Tenant, "accept a snapshot repository that may lack the tenant's snapshots")

@@ -57,12 +57,23 @@ type DiskSnapshot struct {
 	Damaged id.Version `cbor:"20,keyasint,omitempty"`
 	// MaybeLost says that the repository is likely to lack it. Its Problem says why.
 	MaybeLost bool `cbor:"1341,keyasint,omitempty"`
+	// Presence is what hosts have found of a ready one since the repository's address last changed.
+	Presence SnapshotPresence `cbor:"1400,keyasint,omitempty"`
 	// Scheduled says that its VM's Schedule has taken it, and so may prune it.
 	Scheduled bool `cbor:"1340,keyasint,omitempty"`
 }
 
+// SnapshotPresence says whether the repository has a snapshot. The numbers are stored, and never change.
+type SnapshotPresence uint8
+
+const (
+	SnapshotPresent SnapshotPresence = iota
+	SnapshotSought
+	SnapshotLacking
+)
+
 // IsSound reports whether it is whole, as far as anyone knows.
-func (s *DiskSnapshot) IsSound() bool { return s.State == SnapshotReady && s.Problem == "" }
+func (s *DiskSnapshot) IsSound() bool { return s.State == SnapshotReady && s.Trouble() == "" }
 
 // IsUsable is IsSound, but for doubts. That a part could not be read is only a doubt, since the repository may have been busy.
 func (s *DiskSnapshot) IsUsable() bool {
@@ -74,10 +85,16 @@ func (s *DiskSnapshot) Ref() vm.SnapshotRef {
 	return vm.SnapshotRef{Series: vm.Series{Tenant: s.Tenant, First: s.Series}, Manifest: vm.Object{Writer: s.Version, Sum: s.Stored.Sum}}
 }
 
-// Trouble is its Problem, or what else its deletion waits for in vain.
+// Trouble is its Problem, or else the doubt that it is in the repository, or what its deletion waits for in vain.
 func (s *DiskSnapshot) Trouble() string {
-	if s.State == SnapshotDeleting && s.Host == 0 {
+	switch {
+	case s.State == SnapshotDeleting && s.Host == 0:
 		return "no host reaches the snapshot repository"
+	case s.State != SnapshotReady:
+	case s.Presence == SnapshotLacking:
+		return "the snapshot repository has been moved, and its new place lacks it"
+	case s.Presence == SnapshotSought && s.Problem == "":
+		return "the snapshot repository has been moved, and no host has looked for it there yet"
 	}
 	return s.Problem
 }

@@ -18,6 +18,9 @@ type Chore struct {
 	Lasting bool `cbor:"5,keyasint,omitempty"`
 	// Plain, unless zero, is the last writer whose objects may have yet to be encrypted.
 	Plain id.Version `cbor:"6,keyasint,omitempty"`
+	// Seeks says that a host is to look for the series' snapshots, which comes before all else. This pass has judged those up to Judged.
+	Seeks  bool       `cbor:"12,keyasint,omitempty"`
+	Judged id.Version `cbor:"13,keyasint,omitempty"`
 	// Due is when it is next done. The rest before that doubles with Rounds.
 	Due    Time `cbor:"7,keyasint,omitempty"`
 	Rounds int  `cbor:"8,keyasint,omitempty"`
@@ -30,6 +33,8 @@ type Chore struct {
 
 const (
 	FirstChoreRest, LongestChoreRest = time.Minute, 24 * time.Hour
+	// LongestSeekRest bounds how long a snapshot stays in doubt once it has been copied after all.
+	LongestSeekRest = time.Hour
 	// MaxChoresInHand spares the repository. A host has only one, so that it has a turn left for its tenants' own work.
 	MaxChoresInHand = 16
 	// MaxLastingChores is for each tenant, who could otherwise grow the state without end by calling snapshots off.

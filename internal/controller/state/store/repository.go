@@ -49,7 +49,7 @@ func (s *View) RepositoryRights(target id.Host, key [32]byte) (rights vm.Reposit
 		if c.Plain != 0 {
 			keys.Chunks = s.lastWriter(c.Epoch, c.Plain)
 		}
-		grant(c.Series, true, keys)
+		grant(c.Series, !c.Seeks, keys)
 	}
 	for _, d := range h.disks.All() {
 		if d.ReadsSnapshot() {

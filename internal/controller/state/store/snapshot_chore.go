@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -109,6 +110,31 @@ func (s *View) PlainSeries() (count int, failed *model.Chore) {
 		}
 	}
 	return count, failed
+}
+
+// Unfound lists the ready snapshots of a chore's series that no host has found since the repository was moved.
+func (s *View) Unfound(c *model.Chore) []*model.DiskSnapshot {
+	if !c.Seeks {
+		return nil
+	}
+	return slices.DeleteFunc(s.snapshots.inSeries(c.VM, c.Series.First), func(found *model.DiskSnapshot) bool {
+		return found.State != model.SnapshotReady || found.Presence == model.SnapshotPresent
+	})
+}
+
+// Lacking returns up to so many of those that a host has looked for in vain.
+func (s *View) Lacking(limit int) (lacking []*model.DiskSnapshot) {
+	for _, c := range s.snapshots.chores.all.All() {
+		for _, found := range s.Unfound(c) {
+			if found.Presence != model.SnapshotLacking {
+				continue
+			}
+			if lacking = append(lacking, found); len(lacking) == limit {
+				return lacking
+			}
+		}
+	}
+	return lacking
 }
 
 // AllChores lists them by the folders of their series.

@@ -30,7 +30,11 @@ func (s *View) snapshotWork(h *HostEntry) (work vm.SnapshotWork) {
 		}
 	}
 	if c := s.snapshots.chores.inHand.Get(h.ID); c != nil {
-		work.Orders = append(work.Orders, vm.SnapshotOrder{SnapshotJob: c.Job, Series: c.Series, Writer: c.Writer})
+		order := vm.SnapshotOrder{SnapshotJob: c.Job, Series: c.Series, Writer: c.Writer}
+		if c.Job.Task == vm.FindSnapshots {
+			order.Writer = c.Judged
+		}
+		work.Orders = append(work.Orders, order)
 		keep(c.VM, c.Series.First)
 	}
 	for _, snapshot := range s.snapshots.at(h.ID) {

@@ -1,0 +1,65 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
+	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// seekIn has hosts do the chores that are due, at a place that lacks some writers' snapshots.
+func (f *fixture) seekIn(lacks ...id.Version) {
+	for f.ChoresDue(f.now) {
+		f.must(apply.Command{BeginChores: &struct{}{}})
+		for _, h := range f.HostsWithChores() {
+			work := reload(f.t, f.Live).Assignment(h).Snapshots
+			order := work.Orders[0]
+			equal(f.t, "the task", order.Task, vm.FindSnapshots)
+			status := vm.SnapshotStatus{SnapshotJob: order.SnapshotJob}
+			for _, kept := range slices.Backward(work.Kept[order.Series.First]) {
+				if kept.Writer > order.Writer && slices.Contains(lacks, kept.Writer) {
+					status.Failure, status.Blamed = "gone", kept.Writer
+				}
+			}
+			f.must(apply.Command{SnapshotReports: []model.SnapshotReport{{Host: h, Status: status}}})
+		}
+	}
+}
+
+func TestAfterAMoveOnlyTheSnapshotsThatThePlaceHasAreSound(t *testing.T) {
+	names := []string{"a", "b", "c"}
+	for missing := range 1 << len(names) {
+		t.Run(fmt.Sprintf("%03b", missing), func(t *testing.T) {
+			f := snapshotFixture(t)
+			var lacks []id.Version
+			for i, name := range names {
+				if s := f.takeSnapshot(name); missing>>i&1 != 0 {
+					lacks = append(lacks, s.Version)
+				}
+			}
+			move := apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/former"}}}
+			f.must(move)
+			_, h, work := f.beginChore()
+			f.endChoreAt(h, work.Orders[0].SnapshotJob, "the repository is busy")
+			equal(t, "a sound one before any is found", f.NewestSound(f.vm("db").ID), nil)
+
+			f.now = f.now.Add(model.FirstChoreRest)
+			f.seekIn(lacks...)
+			for i, name := range names {
+				equal(t, "whether "+name+" is sound", f.shot(name).IsSound(), missing>>i&1 == 0)
+			}
+			equal(t, "those that the operator is told of", len(f.Lacking(9)), len(lacks))
+
+			f.must(move)
+			f.seekIn()
+			for _, name := range names {
+				equal(t, "the trouble once it has been copied", f.shot(name).Trouble(), "")
+			}
+			equal(t, "the chores", len(f.AllChores()), 0)
+		})
+	}
+}
