@@ -92,7 +92,9 @@ func TestATenantSeesItsKeptDisksAndItsDeletionNamesThem(t *testing.T) {
 	acme.sees("disk list --kept", `^ID[^\n]*\n([^\n]* kept [^\n]*\n){2}$`)
 	acme.fails("disk delete "+disks[0], "only an operator")
 	operator.sees("tenant create globex", "")
-	operator.sees("disk list --kept --host host-1 -t acme", both)
+	for _, disk := range disks { // A host's are listed by their ids, which are random.
+		operator.sees("disk list --kept --host host-1 -t acme", disk+"[^\n]*only copy")
+	}
 	operator.sees("disk list --kept --host host-1 -t globex", `^[^\n]*\n?$`)
 	for _, command := range []string{"delete DISK", "cut-power DISK", "accept DISK", "export --kept DISK " + filepath.Join(t.TempDir(), "disk")} {
 		operator.fails("disk -t globex "+strings.Replace(command, "DISK", disks[0], 1), "globex has no disk")
