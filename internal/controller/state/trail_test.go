@@ -108,7 +108,7 @@ var shownKinds = []shownKind{
 			return []any{i.Name, served.Values()}
 		},
 		func(s *store.View) []*model.Image { return s.AllImages() }, func(i *model.Image) any { return i.Name }),
-	kindOf("snapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect MaybeLost Damaged Writing Scheduled",
+	kindOf("snapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect MaybeLost Presence Damaged Writing Scheduled",
 		func(_ *store.View, s *model.DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
 		func(s *store.View) []*model.DiskSnapshot { return s.AllSnapshots() }, func(s *model.DiskSnapshot) any { return s.ID }),
 	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *store.View, r *model.Repository) any { return r.Values() },
