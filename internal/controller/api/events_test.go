@@ -181,7 +181,8 @@ func TestAReaderThatStallsMissesNothingOrIsCutOff(t *testing.T) {
 				cancel()
 			}
 		}}
-		began := listen(t, acme.Events, client.EventQuery{}).last
+		// A stream that stayed open unread would be cut off too, on a machine that takes over 10 s for this.
+		began := must(acme.CreateGroup(ctx, group("before"))).Version
 		r := httptest.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint("/v1/tenants/self/events?after=", began), nil)
 		r.Header.Set("Authorization", "Bearer "+acme.Token.Secret)
 		go func() { defer close(ended); c.API.ServeHTTP(w, r) }()
