@@ -62,7 +62,7 @@ func loneController(t *testing.T, archive string) oldRig {
 
 // clusterOf runs a release until it has three voters, a controller without a vote, and the tenant.
 func clusterOf(t *testing.T, release string) (dir string) {
-	bridgetest.Program(t)
+	buildOldPrograms(t)
 	r := &rig{T: t, ctx: t.Context(), dir: t.TempDir()}
 	up := &local.Process{Name: "up", Dir: t.TempDir(), Binary: bridgetest.Release(t, release), Args: []string{"up", "--dir", r.dir, "--replicas", "1", "--hosts", "1"}}
 	r.ok(up.Start())

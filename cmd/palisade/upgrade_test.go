@@ -23,8 +23,17 @@ import (
 // lastOfEachBridge are the newest releases that the two bridges read.
 var lastOfEachBridge = []string{"0.5.0", "0.6.0"}
 
+// buildOldPrograms comes before any rig's deadline runs, since a cold build takes minutes.
+func buildOldPrograms(t *testing.T) {
+	bridgetest.Program(t)
+	for _, release := range lastOfEachBridge {
+		bridgetest.Release(t, release)
+	}
+}
+
 func TestEachReleasesFolderAndBackupReachThisOne(t *testing.T) {
 	t.Parallel()
+	buildOldPrograms(t)
 	for _, release := range append([]string{"0.6.0"}, bridgetest.Releases...) {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
