@@ -37,6 +37,7 @@ Read these first. The rest of the design follows from them.
 - [A backlog kept the log slow](decisions/backlog.md)
 - [The bench](decisions/bench.md)
 - [Blocks](decisions/blocks.md)
+- [The bridge of 0.6, and a release that ends its own log](decisions/bridge-0.6.md)
 - [Old data crosses a bridge](decisions/bridge.md)
 - [Asking a bucket for its versions](decisions/bucket-versions.md)
 - [One budget of time for each tenant, and a pace for its clients](decisions/budget.md)
@@ -48,6 +49,7 @@ Read these first. The rest of the design follows from them.
 - [A cold return](decisions/cold-return.md)
 - [Why a commit was slow, and what starts a spell](decisions/commit-path.md)
 - [A trail with every effect](decisions/complete-trail.md)
+- [A survey reports only what a sync has confirmed](decisions/confirmed-facts.md)
 - [A console that acts](decisions/console-that-acts.md)
 - [One owner for each name under .internal](decisions/delegated-zones.md)
 - [Reading and writing disk files](decisions/disk-files.md)
@@ -55,6 +57,7 @@ Read these first. The rest of the design follows from them.
 - [Disks and stores are records](decisions/disk-records.md)
 - [Snapshots of disks](decisions/disk-snapshots.md)
 - [Rules by DNS name: an answer is a fact, and only a rule permits](decisions/dns-rules.md)
+- [Edits of one change](decisions/edits-of-one-change.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
 - [Events are the history's records, dealt off the applier](decisions/events.md)
 - [What one client can take](decisions/exhaustion.md)
@@ -78,9 +81,12 @@ Read these first. The rest of the design follows from them.
 - [A zone of 4,000 hosts is lost, and returns](decisions/large-zone.md)
 - [What a host's counts of bytes can lose](decisions/last-counts.md)
 - [Leases that count from the last grant](decisions/last-grant.md)
+- [A request destroys nothing that is newer than its date](decisions/late-requests.md)
 - [The layout, and a cold review of it](decisions/layout.md)
+- [A Terraform plan that can leak fails](decisions/leaking-plans-fail.md)
 - [Limits of bandwidth and disk](decisions/limits.md)
 - [The log's window follows the applier's line](decisions/line.md)
+- [A list's shape is decided once for its file](decisions/list-shape.md)
 - [Live moves](decisions/live-moves.md)
 - [The lost page, and the large guest that did not move](decisions/lost-page.md)
 - [The models](decisions/model.md)
@@ -88,6 +94,7 @@ Read these first. The rest of the design follows from them.
 - [Names without guesses](decisions/names-without-guesses.md)
 - [Masquerading without guesses](decisions/nat.md)
 - [Storing what a write still asks](decisions/operations.md)
+- [The log itself shows an outage](decisions/outages-in-the-log.md)
 - [Renewals have a path of their own](decisions/own-path.md)
 - [Tenants' own ranges: an address in one is a VM's or nobody's](decisions/own-ranges.md)
 - [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
@@ -136,6 +143,7 @@ Read these first. The rest of the design follows from them.
 - [The tunnel's secret](decisions/tunnel-secret.md)
 - [One reader of typed times](decisions/typed-times.md)
 - [A history must clear the time on 0.4.0](decisions/uncleared-tenants.md)
+- [Billing a time that no controller watched](decisions/unwatched-time.md)
 - [How a change reaches the hosts](decisions/update-scheme.md)
 - [Usage](decisions/usage.md)
 - [What a barrier waits for on its way to hosts](decisions/waits-at-hosts.md)

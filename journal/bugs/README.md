@@ -4,6 +4,7 @@ A page is marked as superseded if the design that it describes has since been re
 
 ## api
 
+- [Another application's access token signed in](api/access-token-signed-in.md)
 - [Applying an unchanged policy failed for an earlier VM](api/apply-took-a-vms-failure.md)
 - [An empty set, and the zero time, passed for absent ones](api/blank-set-and-zero-time.md)
 - [Two blocks given as arguments became one](api/block-arguments-merged.md)
@@ -34,14 +35,19 @@ A page is marked as superseded if the design that it describes has since been re
 - [`host revoke` returned while the host still passed traffic](api/host-revoke-returned-early.md)
 - [Hosts get two times if two clocks of four are fast](api/hosts-get-two-times.md)
 - [Two requests on a new HTTP/2 connection broke it](api/http2-header-table.md)
+- [An ID token worked twice after the date was set back](api/id-token-worked-twice.md)
 - [`If-Match` was ignored on some routes, and missed some members](api/if-match-ignored.md)
+- [An import did not end if its agent or its controller froze](api/import-hung-on-frozen-node.md)
 - [A JSON export could not be applied, and one untrusted endpoint stopped failover](api/json-export-and-untrusted-endpoint.md)
 - [Idempotency keys were forgotten in seconds](api/keys-forgotten.md)
 - [With 64 zones, a zone's only host could not get a new one](api/last-zone-could-not-be-renamed.md)
+- [A request that its client had given up destroyed later work](api/late-request-destroyed-later-work.md)
 - [A token that was made after a move read another group's snapshot](api/later-token-read-snapshot.md)
 - [A leap of the clocks ended an address's rest](api/leap-ends-address-rest.md)
 - [A group's token could not apply its own export](api/limited-token-could-not-apply.md)
+- [A token that was limited to tasks read the past, and listed disks](api/limited-token-read-past-and-disks.md)
 - [A list was confirmed before a grant that it kept](api/list-confirmed-before-its-grant.md)
+- [The list reader allowed denied networks, and skipped what it could not read](api/list-reader-skipped-and-allowed.md)
 - [Lists dropped or repeated a renamed VM or group](api/list-skips-renamed.md)
 - [A membership's routes ignored the group's etag](api/member-if-match.md)
 - [A non-voter's fast clock outvoted a lone voter's](api/non-voter-trusted-its-clock.md)
@@ -49,11 +55,13 @@ A page is marked as superseded if the design that it describes has since been re
 - [One controller's clock revived or deleted tokens](api/one-clock-judged-tokens.md)
 - [One fast clock of two ended rules and tokens](api/one-clock-of-two-ended-rules.md)
 - [The trail gave actions that the OpenAPI document forbade](api/openapi-lacked-audit-actions.md)
+- [Three ordinary providers could not sign anybody in](api/ordinary-providers-refused.md)
 - [A search of a day missed its last hour where the clocks change at midnight](api/owner-missed-last-hour-of-day.md)
 - [A dry run said that a change may have been made](api/plan-and-probe-in-doubt.md)
 - [A prefix length could still become a description](api/prefix-length-became-description.md)
 - [A preview said that a block would be altered, and it was not](api/preview-showed-unchanged-block.md)
 - [A config file with no authority made a useless join token](api/public-config-made-useless-join-token.md)
+- [A quarantine by address cut off another VM, and search denied that a range's address exists](api/quarantine-hit-range-twin.md)
 - [A stray quote left rows of a list unblocked](api/quote-swallowed-rows-of-blocks.md)
 - [A read-only token read what was typed at a serial console](api/read-only-token-read-console.md)
 - [Adding a block again after the clocks leapt lifted it early](api/readded-block-lifted-early.md)
@@ -87,9 +95,29 @@ A page is marked as superseded if the design that it describes has since been re
 - [`wait` succeeded while the change's VM still ran, or never started](api/wait-forgets-vms.md) (superseded)
 - [The client's watchdog spun during a long download](api/watchdog-spun-in-long-download.md)
 
+## changes
+
+- [A new VM lost its binding to a deleted one with the same address](changes/pool-vm-lost-its-binding.md)
+- [A recovery and a reset in one change panicked every controller](changes/recover-and-reset-panicked.md)
+- [A recovery outlived the handover of its guest](changes/recovery-outlived-a-handover.md)
+- [Repeated edits of one large object stalled the controllers](changes/repeated-edits-stalled-controllers.md)
+- [A VM that ran was still marked as suspended](changes/rescued-vm-stayed-suspended.md)
+- [A reset with a move made a clone's disk of the wrong snapshot](changes/reset-and-move-took-the-wrong-snapshot.md)
+- [A resize within a move made a host's use drift](changes/resized-move-drifted.md)
+- [A forced unrescue called off a reboot](changes/unrescue-called-off-a-reboot.md)
+
 ## clock
 
 - [A restore went by one machine's clock](clock/restore-went-by-one-clock.md)
+- [A TTL deleted a VM whose owner could not extend it](clock/ttl-deleted-vm-that-owner-could-not-extend.md)
+
+## console
+
+- [Back undid a sign-out, and a failed sign-out was silent](console/back-undid-sign-out.md)
+- [The console destroyed data with no name typed](console/data-destroyed-with-no-name.md)
+- ["Load the latest" undid another person's edit of a list](console/latest-list-undid-revocation.md)
+- [The console hid facts, and offered what would be refused](console/misleading-views.md)
+- [The console misread lists with a parser of its own](console/second-reader-of-lists.md)
 
 ## disks
 
@@ -101,6 +129,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A disk's read error was reported as a fault of the network](disks/bad-sector-blamed-on-network.md)
 - [A bare layer of 0.3.0 replaced a good disk](disks/bare-layer-replaced-disk.md)
 - [A store that hung, or had turned itself read-only, counted as healthy](disks/broken-store-called-healthy.md)
+- [On Btrfs, a guest's synced data became unreadable](disks/btrfs-made-synced-data-unreadable.md)
 - [One broken connection failed a whole restore](disks/bucket-hiccup-not-retried.md)
 - [A host's shutdown that was called off marked a sound disk as old](disks/called-off-shutdown-condemned-disk.md) (superseded)
 - [A host was not told that its census had ended](disks/census-end-kept-heir.md)
@@ -116,14 +145,18 @@ A page is marked as superseded if the design that it describes has since been re
 - [A file that was copied over a running guest's disk went unnoticed](disks/copy-over-running-disk-unseen.md) (superseded)
 - [A copy over the disk of a guest from before 0.4.0 goes unseen](disks/copy-over-upgraded-guest-boots.md) (superseded)
 - [A guest on a kept disk that ignored its button blocked its VM for good](disks/deaf-guest-blocked-its-vm.md)
+- [Deleted notes let a restore boot a disk that its VM had left](disks/deleted-notes-booted-a-left-disk.md)
 - [The trail said "deleted" of data that stayed](disks/deleted-snapshot-stayed.md) (partly superseded)
 - [A deletion during a series' encryption was called damage](disks/deletion-held-encryption-up.md)
 - [A disk that was discarded before the backup held its VM](disks/discarded-disk-held-vm.md)
 - [A disk booted on another image than its own](disks/disk-booted-on-another-image.md) (superseded)
+- [`disk list` and `disk delete` ignored `--tenant`](disks/disk-commands-ignored-tenant.md)
 - [Another tenant got a guest's disk and console](disks/disk-given-away.md) (superseded)
+- [A drain never returned if two tenants' guests had floating addresses](disks/drain-of-floating-guests-hung.md)
 - [Another tenant's unreadable manifest blocked `extract`](disks/extract-needed-every-manifest.md)
 - [A failed write-back paused even an idle guest for good](disks/failed-sync-paused-idle-guest.md)
 - [A finished order deleted a folder that was put back](disks/finished-order-deleted-disk.md) (superseded)
+- [A new VM's only backup was its blank image, for a whole interval](disks/first-snapshot-was-blank.md)
 - [With no watch, a copy of a guest's whole folder can go unseen (open)](disks/folder-copy-unseen-with-no-watch.md) (superseded)
 - [A revoked host can read a folder of snapshots](disks/folder-readable-by-revoked-host.md) (partly superseded)
 - [One guest's trouble stopped the agent](disks/full-disk-stopped-agent.md)
@@ -137,6 +170,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A guest ran on a disk that had been replaced](disks/guest-ran-on-unlinked-disk.md) (superseded)
 - [A healthy guest was crashed for a copy that nobody made](disks/healthy-guest-crashed-as-copied.md) (superseded)
 - [A restore booted a discarded disk whose host had heard of the discard](disks/heard-discard-booted-old-disk.md)
+- [`host remove` did not say that the host kept recovered VMs' disks](disks/host-remove-hid-kept-disks.md)
 - [Calls that hung on a dead mount blocked a sound folder](disks/hung-mount-blocked-new-folder.md)
 - [A repository's folder that hung trapped the agent, and kept guests off](disks/hung-repository-trapped-agent.md)
 - [An agent could not be restarted while its store hung](disks/hung-store-trapped-agent.md)
@@ -144,14 +178,18 @@ A page is marked as superseded if the design that it describes has since been re
 - [Mounting `qemu/` late buried the guests that were made meanwhile](disks/late-mount-buries-new-guests.md) (superseded)
 - [After a late mount, a delete left the disk for ever](disks/late-mount-leaked-disk.md) (superseded)
 - [A bucket could store a tenant's data after it was reported deleted](disks/late-write-kept-deleted-data.md)
+- [No VM recovered by itself while the leader changed every 20 s](disks/leader-changes-stopped-recovery.md)
 - [A bucket stayed unusable after its retention was removed](disks/locked-trial-outlasted-lock.md)
+- [Hosts reported what was only in their cache](disks/log-knew-what-the-device-lacked.md)
 - [A running guest that lost its folder showed as crashed](disks/lost-folder-showed-crashed.md) (superseded)
 - [A bucket that had lost an object failed all of that VM's later snapshots](disks/lost-object-ended-snapshots.md)
 - [A pulse that the store lost condemned a sound disk](disks/lost-pulse-condemned-disk.md) (superseded)
 - [A lowered disk limit stalled the next snapshot](disks/lowered-limit-stalled-snapshot.md)
+- [After the repository was mended, a recovery booted the oldest snapshot](disks/mended-recovery-booted-oldest.md)
 - [A disk that was copied over a guest booted with no crash shown](disks/mixed-disk-booted-unseen.md) (superseded)
 - [A move put a guest on other bytes of its image](disks/move-swapped-image-bytes.md)
 - [An old copy of a store booted after its host's orderly shutdown](disks/old-copy-booted-after-shutdown.md)
+- [One VM that did not fit kept a drain from recovering any](disks/one-vm-blocked-all-recoveries.md)
 - [A bucket's outage put sound snapshots in doubt](disks/outage-put-snapshots-in-doubt.md)
 - [A store that filled during a snapshot stayed full](disks/paused-guest-pinned-scratch.md)
 - [After a power cut, the latest disk could count as an old copy](disks/power-cut-disk-counted-as-old.md)
@@ -163,23 +201,34 @@ A page is marked as superseded if the design that it describes has since been re
 - [A read error showed the host's path](disks/read-error-showed-path.md)
 - [Work went to hosts that could not use the repository](disks/read-only-repository-passed.md)
 - [A move off a read-only store stayed `recalling`](disks/read-only-store-trapped-vm.md)
+- [A recovery gave a disk up for one that could not boot](disks/recovery-could-not-boot.md)
+- [A recovery booted the own disk of a VM in rescue](disks/recovery-ended-rescue.md)
+- [A recovery chose the one host where its VM could not start](disks/recovery-placed-on-old-guest.md)
+- [A remount made an idle store read-only](disks/remount-made-store-read-only.md)
 - [A file that was renamed over a running guest's disk lost that disk](disks/rename-lost-running-disk.md) (superseded)
+- [A repeated `vm recover` said that a rolled-back VM still had its disk](disks/repeated-recover-denied-loss.md)
 - [A store that an accepted copy had replaced still booted](disks/replaced-store-booted-after-accept.md)
 - [A rescue image's download ignored a new URL](disks/rescue-image-ignored-new-url.md)
 - [After a restore, the advised import deleted the newest disk](disks/restore-advised-older-disk.md)
 - [A restore booted the disk from before an import](disks/restore-booted-disk-from-before-import.md)
 - [A restore booted the disk that a move had left behind](disks/restore-booted-old-disk.md)
+- [After a restore, a VM in rescue booted its own disk](disks/restore-ended-rescue.md)
 - [A restore brought a replaced store back, and an old disk booted](disks/restore-forgot-accepted-store.md)
 - [A restore forgot kept disks](disks/restore-forgot-kept-disks.md)
 - [After a restore, the advice hid that a later disk had an heir too](disks/restore-hid-later-disks-heir.md)
+- [After a restore, a recovery gave a disk up for a snapshot that had been pruned](disks/restore-listed-pruned-snapshot.md)
 - [A restore booted an old disk if the later one's host was absent](disks/restore-missed-disk-on-absent-host.md) (partly superseded)
 - [A restore missed a later disk that was never attached](disks/restore-missed-unattached-disk.md)
 - [After a restore, the operator was told to import a stale disk](disks/restore-named-stale-successor.md)
+- [Looking for the last good snapshot deleted the others](disks/restores-pruned-older-snapshots.md)
+- [Pausing a schedule deleted all but 24 of its snapshots](disks/resumed-schedule-pruned-earlier.md)
 - [What a reading of the code of moves and stores found](disks/review-of-moves.md)
 - [Hosts held the bucket's key](disks/revoked-host-kept-bucket-key.md)
+- [A busy neighbour, a drain or a stopped clock stopped a schedule](disks/schedule-waited-without-bound.md)
 - [A new snapshot was ready though it shared a rotten object](disks/snapshot-shared-rot.md)
 - [A snapshot did not wait for a restore's census](disks/snapshot-skips-census.md)
 - [One snapshot after another took a guest past its disk limit](disks/snapshots-passed-disk-limit.md)
+- [A stale place passed for the snapshot repository](disks/stale-place-passed-for-repository.md)
 - [A store was accepted while a disk was being copied into the former one](disks/store-changed-under-copy.md)
 - [A tenant saw the bucket's address in an error](disks/tenant-saw-bucket-address.md)
 - [A stopped guest seemed to have lost its last count in an upgrade](disks/test-guest-counted-after-unmount.md)
@@ -191,9 +240,13 @@ A page is marked as superseded if the design that it describes has since been re
 - [Two refusals misled about a disk that waits for its VM's start](disks/unmade-disk-misexplained.md)
 - [A restore held a VM for a disk that was never made](disks/unmade-heir-held-vm.md) (partly superseded)
 - [A host without its mount reported a deleted VM's disk gone](disks/unmounted-host-kept-deleted-disk.md) (superseded)
+- [One unreadable folder trapped every disk of its host](disks/unread-folder-trapped-host.md)
 - [One unreadable manifest trapped every disk of its host](disks/unread-manifest-trapped-host.md)
+- [A busy bucket made a later recovery pass over the newest snapshot](disks/unread-snapshot-passed-over.md)
+- [A store was unsealed under a running guest](disks/unsealed-under-a-running-guest.md)
 - [A guest from before the upgrade is not paused by a failed write](disks/upgraded-guest-loses-writes.md)
 - [An imported VHD lost its last sectors](disks/vhd-import-cut-disk.md)
+- [A tenant could leave `status` failing for good](disks/waiting-schedule-failed-status.md)
 - [A finished restore or import was thrown away](disks/whole-disk-lost-its-base.md)
 
 ## filter
@@ -206,6 +259,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [VMs reached an address that a controller had gained](filter/controllers-new-address-stayed-open.md)
 - [One tenant's floating addresses held up every revocation on their host](filter/detach-stalled-host.md)
 - [The kernel filter failed open](filter/filter-failed-open.md)
+- [A reload of the firewall opened the shield, and the connection lasted](filter/flush-opened-shield.md)
 - [A forged floating source matched the rules meant for that address](filter/forged-floating-source.md)
 - [One VM's fragments took its host dark](filter/fragments-darkened-host.md)
 - [A half-closed connection was not listed, and `owner` denied its port](filter/half-closed-connection-unlisted.md)
@@ -220,6 +274,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A host of over 4,095 tenants could never load a snapshot](filter/many-tenants.md)
 - [`window_full` refused the narrowing of a rule](filter/narrowing-refused.md)
 - [A VM reached ports that no rule allows, through its checksum offload](filter/offloaded-checksum-rewrites-port.md)
+- [An old backup forgot an address that its host admitted](filter/old-backup-forgot-address.md)
 - [A pool could hold a host's 65th address](filter/pool-beyond-a-full-report.md)
 - [A tenant was given a host's address](filter/pool-holds-a-machine.md) (partly superseded)
 - [Another qdisc, or a lack of descriptors, stopped the agent](filter/qdisc-and-descriptors-stopped-agent.md)
@@ -252,6 +307,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [`host maintenance` reported a host empty while a guest ran on a kept disk](guests/maintenance-missed-guest-on-kept-disk.md)
 - [Maintenance misses a guest on a discarded disk](guests/maintenance-misses-discarded-guest.md)
 - [A move hid the crash of a VM that has no disk](guests/move-hid-a-namespace-vms-crash.md)
+- [With QEMU 10, no guest started](guests/new-qemu-started-no-guest.md)
 - [A guest that panicked in a live move was let run on](guests/panic-in-move-shown-running.md)
 - [A reboot on a dead host answered only at its timeout](guests/reboot-on-dead-host-hangs.md)
 - [A drain waited in silence for a verdict from a disk that was unfit](guests/recall-waited-for-unfit-disk.md)
@@ -285,6 +341,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [The CLI's `--until` and `--at` left out a change at the time shown for it](history/cli-until-excludes-shown-time.md)
 - [`explain --at` ignored a block of a masqueraded caller](history/explain-at-missed-block.md)
 - [`explain --at` called a pending revocation in force](history/explain-at-missed-pending.md)
+- [`explain --at` failed for good behind many swaps of a list](history/explain-failed-behind-swaps.md)
 - [`explain` and the console called a change in force too soon](history/explain-misses-rollout.md)
 - [`audit --follow` missed the deletion of a replaced VM](history/followed-name-passed-on.md)
 - [Damaged or deleted history goes unnoticed](history/history-damage-unseen.md)
@@ -349,6 +406,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A grant waited for a load that had lost packets](link/load-lost-packets.md) (superseded)
 - [One tenant's large change darkens a relayed host](link/neighbour-darkens-relayed-host.md) (superseded)
 - [New tenants' snapshots got a bystander shed](link/new-tenants-loads-shed-bystander.md)
+- [A connection outlasted the detach of its floating address](link/resumed-load-forgot-detachment.md)
 - [A run of commands hid changes of the directory](link/run-hid-directory-changes.md)
 - [A shed tenant's load never ended](link/shed-load-never-ended.md)
 - [One slow controller gave hosts expired certificates](link/slow-controller-expired-certificates.md)
@@ -356,6 +414,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A large change could not be sent over a slow link](link/slow-uplink.md)
 - [A slow snapshot was never the last](link/snapshot-never-the-last.md) (superseded)
 - [A neighbour's reboot darkened a host that must fetch](link/user-data-darkened-host.md)
+- [A controller that listened everywhere answered from another address](link/wildcard-controller-answered-from-elsewhere.md)
 
 ## log
 
@@ -399,6 +458,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [Slow voters elect nobody](log/slow-voters-elect-nobody.md)
 - [A snapshot kept a record that memory had altered](log/snapshot-kept-altered-record.md)
 - [A stalled log reader stops a leader, or darkens a host](log/stalled-log.md)
+- [A power cut emptied a controller's mark](log/stop-mark-was-not-synced.md)
 
 ## names
 
@@ -484,12 +544,14 @@ A page is marked as superseded if the design that it describes has since been re
 - [One tenant's expiries held a neighbour's block](overload/expiries-held-a-neighbours-block.md)
 - [Rules that ended together stalled all controllers](overload/expiry-stalled-controllers.md)
 - [One tenant's lists got a host on a slow link fenced](overload/feed-darkened-slow-host.md)
+- [Filtered streams of events exhausted a controller](overload/filtered-streams-described-each-change.md)
 - [A large revocation waited in line behind neighbours' policy files](overload/large-revocation-waited-in-line.md)
 - [A quiet tenant got 429 beside a busy one](overload/neighbour-causes-429.md)
 - [One tenant's large changes made another's revocations late](overload/neighbour-delays-revocation.md) (partly superseded)
 - [A controller that had been paused refused revocations](overload/paused-controller-refused-revocations.md)
 - [A small policy file took gigabytes, or minutes](overload/policy-file-cost.md)
 - [Several reads did far more than they paid for](overload/reads-did-unpaid-work.md)
+- [One change of VMs' groups stalled every controller](overload/regrouping-stalled-the-log.md)
 - [Refused grants by rule sets held back a client's blocks](overload/rule-set-grants-held-blocks.md)
 - [Rules with one end got a healthy host fenced](overload/shared-end-darkened-host.md)
 - [A slowed controller refused writes](overload/slow-controller-refuses.md)
@@ -503,6 +565,8 @@ A page is marked as superseded if the design that it describes has since been re
 ## restore
 
 - [Two VMs held one address after a restore](restore/address-held-twice-after-restore.md)
+- [An advance was judged by a state from before a restore](restore/advance-judged-before-restore.md)
+- [A backup or a saved key replaced another cluster's only key](restore/another-clusters-key-replaced.md)
 - [A backup does not name what was thinned](restore/backup-hides-thinning.md)
 - [`backup` replaces a link or a pipe](restore/backup-replaces-link.md)
 - [A backup succeeds and cannot be restored](restore/backup-unrestorable.md)
@@ -530,11 +594,13 @@ A page is marked as superseded if the design that it describes has since been re
 - [A restore gave a floating address back with no rest](restore/restore-returned-floating-address.md)
 - [A controller could be restored at a VM's address](restore/restored-inside-a-pool.md)
 - [A restore with `--resume-all` gave a floating address back with no rest](restore/resume-all-skipped-floating-rest.md)
+- [A restore's review revived tokens that had been ended](restore/review-revived-ended-tokens.md)
 - [A restore's review erased the past of floating pools](restore/review-rewrote-past-of-pools.md)
 - [A restore's review ended the doubt about old tokens](restore/review-settled-old-tokens.md)
 - [After a restore, a running host was shown as off, and could be declared off](restore/running-host-shown-off.md)
 - [After a salvage, a disk booted that its live move had given up](restore/salvage-booted-given-up-disk.md)
 - [`salvage` writes uncommitted changes into the live history](restore/salvage-forges-history.md)
+- [Salvage called another history committed](restore/salvage-ignored-the-checks.md)
 - [`restore` dates a salvaged state by when `salvage` ran](restore/salvage-misdates-state.md)
 - [`salvage` does not notice that the log has lost its end](restore/salvage-misses-lost-end.md)
 - [`salvage` of a deposed leader replaces a newer backup](restore/salvage-prefers-deposed-leader.md)
@@ -543,6 +609,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [An address has two holders after a second restore, or an upgrade in the hold](restore/second-restore-doubles-address.md)
 - [A second restore ended a public pool's rest](restore/second-restore-ended-a-rest.md)
 - [A second restore took every floating address from its VM](restore/second-restore-rested-every-address.md)
+- [A restore let a deleted tenant's id be issued again](restore/tenant-id-issued-again.md)
 - [A host that cannot be called never finds new controllers](restore/uncalled-host-never-returns.md)
 - [A tenant took back an address with no rest after a restore](restore/unconfirmed-release-skipped-rest.md)
 - [After a restore, `vm unrescue` was confirmed while the rescue system ran on](restore/unrescue-did-nothing.md)
@@ -572,12 +639,21 @@ A page is marked as superseded if the design that it describes has since been re
 
 - [Each set of blocks waited out an outage in turn](terraform/blocks-waited-out-outage-in-turn.md)
 - [An interrupted change of owner left blocks that no state had](terraform/changed-owner-stranded-blocks.md)
+- [A corrected date locked a state, and left a removed address attached](terraform/date-served-as-identity.md)
 - [Terraform said nothing of a guest that had ignored its resize](terraform/ignored-resize-unmentioned.md)
+- [A new interval set back the number of snapshots kept](terraform/interval-reset-keep.md)
+- [A plan that could leak only warned](terraform/leaking-plan-only-warned.md)
+- [A policy that had only address lists could not be imported](terraform/list-policy-could-not-be-imported.md)
 - [Blocks were handed to a resource that had taken them already](terraform/lost-answer-stranded-blocks.md)
 - [Sets of blocks that fitted the quota could not be merged](terraform/merged-blocks-never-applied.md)
 - [A resource that changed its owner was handed no blocks](terraform/new-owner-got-no-handover.md)
 - [A replaced VM was left behind after a failed successor](terraform/old-vm-outlived-failed-successor.md)
 - [A replaced VM was left behind for a VM that was not its successor](terraform/old-vm-stayed-for-unrelated-one.md)
+- [Taking `members` off a group removed VMs that named it themselves](terraform/policy-dropped-own-membership.md)
+- [A policy ignored a lasting rule beside its timed twin](terraform/policy-ignored-lasting-twin.md)
+- [A policy took over a group and a list that were made after its plan](terraform/policy-took-unplanned-group.md)
+- [An interrupted update dropped a range from the state](terraform/range-update-orphaned.md)
+- [No apply ended the pause that a restore begins](terraform/restores-pause-never-ended.md)
 - [A block that its giver only shortened was not handed over](terraform/shortened-block-not-handed-over.md)
 - [A label with a space around its key showed drift for ever](terraform/spaced-label-drifted.md)
 - [Blocks were lifted for a replacement that was checked only in part](terraform/terraform-blocks-checked-alone.md)
@@ -623,6 +699,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A block was not handed to a resource that had it only for a time](terraform/timed-copy-hid-heir.md)
 - [A block's timed twin hid that its permanent line had gone](terraform/timed-twin-hid-drift.md)
 - [A limit that an interrupted update had added stayed](terraform/unanswered-limit-stayed.md)
+- [A VM's update failed as a policy deleted the group that it was leaving](terraform/vm-left-a-deleted-group.md)
 
 ## tests
 
@@ -645,6 +722,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [The bench excused stalls that the product caused](tests/products-stall-was-excused.md)
 - [The provider's tests used up their floating pool](tests/providers-tests-used-up-their-pool.md)
 - [The rolling upgrade's test compared the machine's free room](tests/rolling-test-compared-free-room.md)
+- [The test of a stalled reader counted another reader's cut](tests/second-reader-was-cut-off.md)
 - [A simulated leader handed over though its disk was quick](tests/simulated-write-dated-from-last-tick.md)
 - [Two checks of the simulation missed a part of what hosts did](tests/simulation-missed-what-hosts-said.md)
 - [The simulation of live moves relied on given-up disks booting](tests/simulation-relied-on-given-up-disks-booting.md)
@@ -662,10 +740,13 @@ A page is marked as superseded if the design that it describes has since been re
 - [A refused grant of 0.4.0 passed the checks in three more ways](upgrades/altered-state-accepted.md)
 - [The upgrade's check passed a host that would take no new VM](upgrades/check-missed-direct-io.md)
 - [One damaged history halted sound controllers at the upgrade](upgrades/damaged-history-halted-upgrade.md)
+- [One agent that restarted early made every controller panic](upgrades/early-agent-crashes-controllers.md)
 - [An agent that is upgraded before the controllers deletes no disk](upgrades/early-agent-keeps-disks.md) (superseded)
 - [A restart and a later flush reset connections from 0.3.0](upgrades/flush-reset-upgraded-connections.md) (superseded)
+- [A folder on which 0.6.0 panics or halts had no way on](upgrades/folder-that-06-cannot-start.md)
 - [A retried `tenant delete` was confirmed early in a half-upgraded cluster](upgrades/half-upgraded-confirms-tenant-delete.md) (superseded)
 - [The host's connections killed VMs' older ones](upgrades/host-reset-upgraded-connections.md) (superseded)
+- [A folder that had never run could not be upgraded](upgrades/never-started-folder-hangs.md)
 - [A restore during the upgrade deleted a guest's disk](upgrades/old-order-deleted-new-disk.md) (superseded)
 - [A VM that reboots in the upgrade's takeover loses answers for seconds](upgrades/reboot-in-takeover-loses-answers.md) (superseded)
 - [A reboot waited for the whole takeover](upgrades/reboot-waited-for-takeover.md) (superseded)
@@ -673,6 +754,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [The manual's remedy for altered folders could leave no quorum](upgrades/remedy-left-no-quorum.md)
 - [The upgrade refused a folder whose state was sound](upgrades/sound-folder-refused.md)
 - [Histories of different lengths halted controllers at the upgrade](upgrades/uneven-histories-halted-upgrade.md)
+- [A shutdown returned no lease, and a removal left guests to lose their power](upgrades/units-stop-in-the-wrong-order.md)
 - [A kept folder of 0.3.0 is not taken back](upgrades/unlabelled-folder-stays-kept.md) (superseded)
 - [The upgrade brought back a rule whose removal was confirmed](upgrades/upgrade-brought-revoked-rule-back.md)
 - [The upgrade gave one tenant's answers to another](upgrades/upgrade-crossed-tenants-flows.md) (superseded)
@@ -687,6 +769,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [An upgrade from 0.4.0 would have replayed the log without its maintenances](upgrades/upgrade-replayed-without-maintenance.md)
 - [Connections that opened during the upgrade were reset](upgrades/upgrade-reset-new-connections.md) (superseded)
 - [The upgrade brought a discarded disk back](upgrades/upgrade-revived-disk.md) (superseded)
+- [The way back left stores read-only](upgrades/way-back-meets-the-seal.md)
 
 ## usage
 
@@ -700,6 +783,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A guest that ignored a resize was billed for its new size](usage/ignored-resize-was-billed.md)
 - [`--to 'Jan 9'` left that day out](usage/last-day-left-out.md)
 - [A host that came back with an old folder lost bytes, and nothing said so](usage/lost-file-left-bytes-unmarked.md)
+- [An outage of the controllers lost its hours](usage/outage-lost-hours.md)
 - [A power cut loses the bytes since the last save](usage/power-cut-loses-last-bytes.md)
 - [`controller remove` took the only sound copy of some usage](usage/removal-took-last-sound-copy.md)
 - [Draining and removing a host lost its last bytes, unmarked](usage/removed-host-lost-bytes.md)
