@@ -17,6 +17,6 @@ For TCP, only a SYN without ACK begins a call. So a connection that came while t
 
 **What is left.** If the shield's process is down and the firewall is reloaded in that second, nothing stands until it restarts. A late UDP answer to a datagram of that second would then count as a call.
 
-**Cost.** A packet passes two chains. A saved ruleset that lists the owned table cannot be loaded while the shield runs. The machine's own TCP connection from a shut address to a peer over 15 routers away ends after ten silent minutes.
+**Cost.** A packet passes two chains. A saved ruleset that lists the owned table cannot be loaded while the shield runs. nft 1.0.6 could not load its own listing of the other one either. The machine's own TCP connection from a shut address to a peer over 15 routers away ends after ten silent minutes.
 
 **Test.** `TestNeitherAFlushNorTheShieldsEndLetsACallIn` and `TestAConnectionThatCameWithNoTableEndsWithTheRepair`.
