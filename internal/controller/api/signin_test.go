@@ -63,6 +63,8 @@ func TestExpiredForeignAndReplayedIDTokensSignNobodyIn(t *testing.T) {
 	for name, try := range map[string]struct{ rule, token, want string }{
 		"expired":              {"root", p.IDToken("palisade", "lapsed"), "expired at"},
 		"lasting":              {"root", p.IDToken("palisade", "lasting"), "over a day"},
+		"held by another":      {"root", p.IDToken("palisade", "delegated"), `the client "wiki"`},
+		"an access token":      {"root", p.IDToken("palisade", "accessing"), `the type "access"`},
 		"replayed":             {"ci", used, "has been used"},
 		"under another rule":   {"root", used, "has been used"},
 		"encoded another way":  {"ci", used[:len(used)-1] + string(used[len(used)-1]+1), "has been used"},

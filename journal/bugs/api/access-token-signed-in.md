@@ -11,4 +11,4 @@ A list of the types to refuse was rejected, since it cannot be complete.
 
 **Cost.** A rule that admitted tokens held by another client needs a `--claim azp=...`.
 
-**Test.** `TestNotAllThatTheIssuerSignsForTheClientIsItsIDToken` and `TestAnIDTokensTimesMustBePlausibleAndUnambiguous`.
+**Test.** `TestExpiredForeignAndReplayedIDTokensSignNobodyIn`, `TestNotAllThatTheIssuerSignsForTheClientIsItsIDToken` and `TestAnIDTokensTimesMustBePlausibleAndUnambiguous`.

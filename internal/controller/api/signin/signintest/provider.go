@@ -110,6 +110,7 @@ func (p *Provider) Visit(page, account string) *url.URL {
 }
 
 // IDToken returns a new one, which lasts for five minutes. That of the account lapsed has expired, and that of lasting has over a day.
+// That of delegated names another client as its holder, and that of accessing calls itself an access token.
 func (p *Provider) IDToken(clientID, account string) string {
 	p.t.Helper()
 	config := oauth2.Config{ClientID: clientID, RedirectURL: Callback, Scopes: []string{"openid", "email", "groups"}}

@@ -9,6 +9,8 @@ const accounts = {
   unverified: { email: "alice@example.com", email_verified: false },
   lapsed: {},
   lasting: {},
+  delegated: { appid: "wiki" },
+  accessing: { token_use: "access" },
   "repo:acme/infra:ref:refs/heads/main": {},
 };
 const kind = redirectURIs.length > 0 ? { redirect_uris: redirectURIs } : { application_type: "native", redirect_uris: ["http://127.0.0.1/callback"] };
@@ -22,7 +24,7 @@ const provider = new Provider(issuer, {
   ],
   jwks: { keys: [generateKeyPairSync("rsa", { modulusLength: 2048 }).privateKey.export({ format: "jwk" })] },
   cookies: { keys: [randomUUID()] },
-  claims: { email: ["email", "email_verified"], groups: ["groups"] },
+  claims: { openid: ["sub", "appid", "token_use"], email: ["email", "email_verified"], groups: ["groups"] },
   conformIdTokenClaims: false,
   ttl: { IdToken: (_, token) => ({ lapsed: -1, lasting: 100_000 })[token.available.sub] ?? 300, AccessToken: 300, Grant: 300, Interaction: 300, Session: 300 },
   // The stock pages load fonts from elsewhere.
