@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -40,4 +41,29 @@ func TestAMarkOutlastsCorrectionsOfTheDate(t *testing.T) {
 		must(acme.Change(ctx, append(lift(client.SeenQuarantine{Mark: seen.Mark}), client.Edit{ReleaseAddress: held.Address, IfMark: taken.Mark})))
 		formerHolding, formerQuarantine = taken.Mark, seen.Mark
 	}
+}
+
+// Once the date has been set back, what began just before that shares its date with a later time.
+func TestADateThatWasJustReadMatchesAfterTheDateWasSetBack(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme, a := openTenant(t, c, "acme"), client.QuarantineTarget{VM: "a"}
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.0/24", Floating: true}))
+	address := must(acme.TakeAddress(ctx, client.FloatingSpec{})).Results[0].Address
+	must(acme.Quarantine(ctx, client.AddQuarantine{QuarantineTarget: a}))
+	c.Set(apitest.Faults{ClockOffset: time.Second})
+	must(acme.CreateGroup(ctx, client.GroupSpec{Name: "later"}))
+	c.CorrectDate(-time.Hour)
+	taken, since := must(acme.FloatingAddress(ctx, address)).Taken, must(acme.VM(ctx, "a")).Quarantines[0].Since
+	release := func(date time.Time) error {
+		return acme.Check(ctx, []client.Edit{{ReleaseAddress: address, IfTaken: &date}})
+	}
+	lift := func(date time.Time) error {
+		return acme.Check(ctx, []client.Edit{{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: a}, IfQuarantine: &client.SeenQuarantine{Since: date}}})
+	}
+	if err := errors.Join(release(taken), lift(since)); err != nil {
+		t.Errorf("the present dates are refused: %v", err)
+	}
+	refusal(t, release(taken.Add(time.Millisecond)), client.CodeNotFound)
+	refusal(t, lift(since.Add(time.Millisecond)), client.CodeStale)
 }

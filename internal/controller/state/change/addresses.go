@@ -55,7 +55,7 @@ func (ed *Editor) addressVMs() *model.Error {
 func (ed *Editor) holder(a policy.Addr) (*model.VM, *model.Error) {
 	if f := ed.Floating.get(a, ed.base.FindFloating); f == nil || f.Tenant != ed.Tenant.ID {
 		return nil, model.Refuse(model.CodeNotFound, "address", "the tenant has no floating address %s", a)
-	} else if ed.ifTaken != nil && *ed.ifTaken != f.Taken {
+	} else if ed.ifTaken != nil && !ed.began(f.Taken, *ed.ifTaken) {
 		return nil, model.Refuse(model.CodeNotFound, "address", "floating address %s has been released, and taken again", a)
 	}
 	if v := ed.vm(cmp.Or(ed.attached[a], ed.base.HolderID(ed.Tenant.ID, a))); v != nil && v.Floating == a {

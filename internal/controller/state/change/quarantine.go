@@ -20,6 +20,13 @@ func (ed *Editor) quarantinesOf(ref *model.VMRef) (*[]model.Quarantine, string, 
 	return &v.Quarantines, "VM " + v.Name, nil
 }
 
+// began reports whether something began at the time that a condition gives. A client may have given a date for that,
+// and once the date has been set back, one date can stand for two times.
+func (ed *Editor) began(at, given model.Time) bool {
+	cal := ed.base.Calendar()
+	return cal.Date(at) == cal.Date(given)
+}
+
 // SeenQuarantine is one as a client was shown it.
 type SeenQuarantine struct {
 	Since  model.Time `cbor:"2,keyasint"`
@@ -30,7 +37,7 @@ type SeenQuarantine struct {
 func (ed *Editor) checkSeen(list []model.Quarantine, owner string) *model.Error {
 	seen := ed.ifQuarantine
 	if seen == nil || slices.ContainsFunc(list, func(q model.Quarantine) bool {
-		return q.Since == seen.Since && q.Reason == seen.Reason
+		return ed.began(q.Since, seen.Since) && q.Reason == seen.Reason
 	}) {
 		return nil
 	}
