@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -63,13 +65,28 @@ func TestNoApplyJoinsAVMBeforeItHasNarrowedTheRule(t *testing.T) {
 	}
 	must(w.CreateVM(t.Context(), client.VMSpec{Name: "stranger"}))
 	w.apply(config("0.0.0.0/0", noGroups))
-	seen := w.watch(func() any { return must(w.Explain(t.Context(), "stranger", "db", "udp/22")).Allowed })
+	isOpen := func() any {
+		return must(w.Explain(t.Context(), "stranger", "db", "udp/22")).Allowed ||
+			must(w.Probe(t.Context(), client.ProbeRequest{From: "stranger", To: "db", Traffic: "udp/22"})).Answered > 0
+	}
+	member := &client.Member{Group: "admin", VM: "db"}
+	must(w.Change(t.Context(), []client.Edit{{AddMember: member}}))
+	w.reaches("stranger", "db", "udp/22", true) // That is what an early join would do.
+	must(w.Change(t.Context(), []client.Edit{{RemoveMember: member}}))
+	seen := w.watch(isOpen)
 	after := config("${palisade_vm.bastion.address}", "groups = [palisade_group.admin.id]") + vmWith("bastion", "")
 	w.fails("apply", after, leaks, "udp/22", "Apply the palisade_rules of group admin first, with -target")
 	w.isIn("db")
+
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "bastion"})) // The new VM's create must now fail.
+	w.fails("apply", after)
+	w.fails("apply -target=palisade_rules.admin", after, "bastion")
+	w.reaches("stranger", "db", "udp/22", false)
+	must(w.DeleteVM(t.Context(), "bastion"))
+
 	w.tofu("apply", "-target=palisade_rules.admin")
 	w.apply(after)
-	if slices.Contains(seen(), true) {
+	if len(seen()) < 3 || slices.Contains(seen(), true) {
 		t.Errorf("a stranger was allowed %v", seen())
 	}
 	w.reaches("bastion", "db", "udp/22", true)
@@ -92,6 +109,27 @@ func TestAPlanDoesNotFailForAFlowThatItsLastStepAllows(t *testing.T) {
 	})
 	w.write(config("", world, "groups = [palisade_group.g.id, palisade_group.h.id]"))
 	w.tofu("plan")
+}
+
+// Each plan is harmless alone, and the first would leak with either of the others.
+func TestEachPlanOfATofuTestIsJudgedAlone(t *testing.T) {
+	w := newWorkspace(t)
+	w.write(`variable "from" { default = "0.0.0.0/0" }
+variable "groups" { default = [] }
+variable "more" { default = 0 }` + groupWith("g", `"ingress udp/22 from ${var.from}" = ""`) + vmWith("a", "groups = var.groups") + vmWith("b", "count = var.more\n"+joinsG))
+	const narrow, join, add = `from = "192.0.2.0/24"`, `groups = ["g"]`, "more = 1"
+	plan := func(variables ...string) {
+		runs := `run "base" {}`
+		for i, each := range variables {
+			runs += fmt.Sprintf("\nrun \"plan%d\" {\n command = plan\n variables {\n%s\n}\n}", i, each)
+		}
+		check(os.WriteFile(filepath.Join(w.dir, "plans.tftest.hcl"), []byte(runs), 0o600))
+	}
+	plan(narrow, join, narrow, add, narrow)
+	w.tofu("test")
+	plan(narrow, narrow+"\n"+join)
+	out, _ := w.command("test").CombinedOutput()
+	w.says(string(out), leaks, "2 passed, 1 failed")
 }
 
 // findLeak judges the last step.

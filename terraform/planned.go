@@ -36,8 +36,10 @@ type planLog struct {
 type planned struct {
 	claims []claim
 	steps  []step
-	// planners has the process that last planned each resource which stays.
-	planners map[string]int
+	// planners has the last plan of each resource that exists.
+	planners map[string]planner
+	// dropped counts the steps that were those of earlier plans.
+	dropped int
 	// cleared counts the first steps, among whose flows no leak was found.
 	cleared int
 	// warned says that the user knows that the plan cannot be checked in full.
@@ -50,44 +52,59 @@ type planEntry struct {
 	Step    *step    `json:",omitempty"`
 	Cleared int      `json:",omitempty"`
 	Warned  bool     `json:",omitempty"`
-	Stays   *planner `json:",omitempty"`
-	// Outdated is a process whose steps were those of an earlier plan.
-	Outdated int  `json:",omitempty"`
-	Applied  bool `json:",omitempty"`
+	Planner *planner `json:",omitempty"`
+	Applied bool     `json:",omitempty"`
 }
+
+// fate is what a plan does to a resource that exists.
+type fate int
+
+const (
+	unchanged fate = iota
+	changed
+	destroyed
+)
 
 type planner struct {
 	Resource string
 	Process  int
+	Fate     fate
 }
 
-// notePlan tells the two plans of a `tofu destroy` apart. The first is that of the configuration, and none of its steps will be made.
-// No plan both keeps and destroys a resource, so a process that kept one which now goes belongs to the first.
-func (l *planLog) notePlan(resource string, goes bool) error {
+// outdates tells the plans of one run apart: a `tofu destroy` first plans the configuration, and a `tofu test` makes any number.
+// A plan has each resource once, and its apply plans only the changes again. So any other repeat belongs to a later plan.
+func (p planner) outdates(earlier planner) bool {
+	return p.Process != earlier.Process && (p.Fate != earlier.Fate || p.Fate == unchanged)
+}
+
+// notePlan returns an empty step if it drops an earlier plan's, so that the rest are judged again.
+func (l *planLog) notePlan(resource string, f fate) (empty []step, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if resource == "" {
-		return nil
+		return nil, nil
 	}
-	if !goes {
-		return l.write(planEntry{Stays: &planner{resource, os.Getpid()}})
+	dropped := l.dropped
+	if err = l.add(planEntry{Planner: &planner{resource, os.Getpid(), f}}); l.dropped > dropped {
+		empty = []step{{}}
 	}
-	if err := l.add(planEntry{}); err != nil {
-		return err
-	}
-	if earlier := l.planners[resource]; earlier != 0 && earlier != os.Getpid() {
-		return l.add(planEntry{Outdated: earlier})
-	}
-	return nil
+	return empty, err
 }
 
-func (l *planLog) forget(process int) {
-	maps.DeleteFunc(l.planners, func(_ string, by int) bool { return by == process })
-	for i, s := range l.steps {
-		if s.By == process {
-			l.steps[i], l.cleared = step{}, 0
+func (l *planLog) follow(p planner) {
+	if earlier, known := l.planners[p.Resource]; known && p.outdates(earlier) {
+		maps.DeleteFunc(l.planners, func(_ string, each planner) bool { return each.Process == earlier.Process })
+		for i, s := range l.steps {
+			if s.By == earlier.Process {
+				l.steps[i], l.cleared = step{}, 0
+				l.dropped++
+			}
 		}
 	}
+	if l.planners == nil {
+		l.planners = map[string]planner{}
+	}
+	l.planners[p.Resource] = p
 }
 
 // add logs an entry, and then reads all that is new. So of any two entries, the later one's writer sees both. The caller holds mu.
@@ -130,13 +147,8 @@ func (l *planLog) catchUp() error {
 			l.claims = append(l.claims, *e.Claim)
 		case e.Step != nil:
 			l.steps = append(l.steps, *e.Step)
-		case e.Stays != nil:
-			if l.planners == nil {
-				l.planners = map[string]int{}
-			}
-			l.planners[e.Stays.Resource] = e.Stays.Process
-		case e.Outdated != 0:
-			l.forget(e.Outdated)
+		case e.Planner != nil:
+			l.follow(*e.Planner)
 		case e.Applied: // One run may go on to make another plan, as `tofu test` does.
 			l.planned, l.start = planned{}, nil
 		default:

@@ -172,9 +172,6 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		// A destroy that failed has left its note in the state.
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 		r.unplanned.remove(stepsOf(nil, was, ""))
-		for _, s := range stepsOf(nil, was, "") {
-			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, r.planLog.notePlan(s.Resource, in.Plan.Raw.IsNull()))
-		}
 	}
 	if was != nil && r.isNeverReplaced() && privateText(ctx, in.Private, unansweredKey, &out.Diagnostics) != "" {
 		out.Diagnostics.AddError("This resource's last change got no answer", "Only a refresh can tell what it did, so leave out -refresh=false.")
@@ -185,7 +182,7 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(ctx, c))
 		}
 		if was != nil {
-			r.planStep(ctx, c, nil, was, "")
+			r.judge(ctx, c, was, destroyed, stepsOf(nil, was, ""))
 		}
 		return
 	}
@@ -218,11 +215,11 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root("tenant"), r.tenant)...)
 		r.planStep(ctx, c, &m, was, p.replaces)
 	} else {
-		report(&out.Diagnostics, "Cannot plan palisade_"+r.name, checkForLeak(ctx, c, r.unplanned.retract(stepsOf(nil, was, ""))))
+		r.judge(ctx, c, was, unchanged, r.unplanned.retract(stepsOf(nil, was, "")))
 	}
 }
 
-// planStep follows the plan of any change. For a destroy, m is nil.
+// planStep follows the plan of a create or an update.
 func (r *managed[M, P]) planStep(ctx context.Context, c *call, m, was *M, replaces string) {
 	if c.diagnostics.HasError() {
 		return
@@ -231,7 +228,21 @@ func (r *managed[M, P]) planStep(ctx context.Context, c *call, m, was *M, replac
 	if was == nil && replaces == "" {
 		steps = append(steps, r.unplanned.takeTainted(ctx)...)
 	}
-	report(c.diagnostics, "Cannot plan palisade_"+r.name, checkForLeak(ctx, c, steps))
+	r.judge(ctx, c, was, changed, steps)
+}
+
+// judge ends the plan of any resource. For a create, was is nil.
+func (r *managed[M, P]) judge(ctx context.Context, c *call, was *M, f fate, steps []step) {
+	if was != nil {
+		for _, s := range stepsOf(nil, was, "") {
+			empty, err := r.planLog.notePlan(s.Resource, f)
+			report(c.diagnostics, "Cannot plan palisade_"+r.name, err)
+			steps = append(steps, empty...)
+		}
+	}
+	if !c.diagnostics.HasError() {
+		report(c.diagnostics, "Cannot plan palisade_"+r.name, checkForLeak(ctx, c, steps))
+	}
 }
 
 func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, out *resource.CreateResponse) {
