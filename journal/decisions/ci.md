@@ -1,7 +1,7 @@
 # CI
 
 Its tests of clusters judge promises in real time, and its searches take every core. At first all ran side by side, and the searches starved the clusters.
-Now the linter runs beside the build, the clusters next, and the mutants last. In `make test` the bench and the two simulations run after the rest, without the race detector.
+[The last section](#a-dependable-ci-for-07) has the present order. In `make test` the bench and the two simulations run after the rest, without the race detector.
 That took the simulations from 930 s of CPU to 160, and the bench's median change from 107 ms to 12 to 21. The price is that no test looks for races in the bench's driver.
 
 ## Runs
@@ -82,3 +82,18 @@ The store then saw no lock on a running guest's disk. So it could be unsealed, a
 
 CI was not made shorter. Over half of the 320 mutants compile everything from their own package up to a simulation, since Go keys its cache on a dependency's whole object file.
 A cache keyed on export data would spare most of that, but it would stand between each mutant and its verdict. It was not built.
+
+## A dependable CI, for 0.7
+
+Two runs had failed after local ones had passed, and a third filled its disk. The kind of the first two is a real deadline, in a program that the race detector has slowed, beside other work.
+
+| change | why |
+| --- | --- |
+| `.ci/link-first` links every package's tests before any runs. | The seats pinned the tests, but `go test` linked a hundred programs beside them, on every core. |
+| Each lane of cluster stages has its own cores. | They shared all, so one stage's compilers and guests could starve another's controllers. |
+| The kernel's clusters run one at a time in their seat, and those of `cmd/palisade` two at a time. | Four ran at once on four cores. One at a time, on three busy cores, the first take 271 s and the second 478 s, so two keeps the stage's length. |
+| CI stops once the lint or the build has failed. Every stage's log is kept, and each package's time. | A later failure for that cause only hides it. |
+| Each mutant compiles in a cache of its own, which begins as hard links to the sound source's and is deleted at once. | Each left about 100 MB in Go's cache, and a whole run tens of gigabytes. The sound cache has about 1 GB, and goes with the run. |
+
+**Not built.** A second, plain build that alone judges the deadlines of those two packages would make the race build's checks weaker, and cost another five minutes. Caching the old releases by commit saves little, since Go's cache has their packages and they build beside the linter.
+Running the mutants' compilers during the build gains nothing, since both fill every core.
