@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,6 +63,19 @@ func (s *Store) move(d *Disk, to string) error {
 	}
 	d.Dir = to
 	return errors.Join(s.syncDir(filepath.Dir(to)), s.syncDir(s.dir), s.syncDir(filepath.Dir(from)))
+}
+
+// TakeIncoming makes a whole file of the store a blank disk's IncomingFile, which only Commit may change from then on.
+// It may be repeated after an agent's end, when the file is where that left it: even under the layer's name, if no sync has confirmed that.
+func (d *Disk) TakeIncoming(path string) error {
+	err := os.Rename(path, d.Path(IncomingFile))
+	if errors.Is(err, fs.ErrNotExist) && d.Blank {
+		err = os.Rename(d.Path(LayerFile), d.Path(IncomingFile))
+	}
+	if errors.Is(err, fs.ErrNotExist) && !missing(d.Path(IncomingFile)) {
+		return nil
+	}
+	return err
 }
 
 // Commit makes a blank disk's IncomingFile its layer. The caller has checked that file, and has synced the BaseFile that

@@ -166,3 +166,31 @@ func TestTheNextAgentReportsNoUnconfirmedLayerAndFillsTheDiskAgain(t *testing.T)
 		t.Errorf("once a sync has succeeded, it is %+v", d.Folder)
 	}
 }
+
+func TestTheNextAgentFinishesAnImportWhoseLayerIsUnconfirmed(t *testing.T) {
+	m := newMachine(t, "true")
+	upload := func() string { return filepath.Join(m.Dir(), "upload") }
+	put(t, layerOf(0), upload())
+	take := func() *Disk {
+		d, err := m.Stage(vm.DiskSpec{ID: 1, Tenant: 1, VM: 1})
+		must(t, err)
+		must(t, d.TakeIncoming(upload()))
+		return d
+	}
+	take()
+	take()
+	m.syncDir = func(string) error { return errors.New("the agent has ended") }
+	if m.Commit(1, "") == nil {
+		t.Fatal("the disk was committed")
+	}
+	m.startAgent()
+	take()
+	must(t, m.Commit(1, ""))
+	d := find(t, m.Store, 1)
+	if d.Blank || d.Damage != "" || d.Generation != 1 {
+		t.Errorf("the disk is %+v", d.Folder)
+	}
+	if d.TakeIncoming(upload()) == nil || missing(d.Path(LayerFile)) {
+		t.Error("a whole disk has given its layer up")
+	}
+}

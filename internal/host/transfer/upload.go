@@ -139,12 +139,12 @@ func (s *Service) discard(x *exchange, u vm.Upload) error {
 
 // takeUpload may find that an earlier call has moved the file already.
 func (s *Service) takeUpload(d *store.Disk, u vm.Upload) error {
-	if err := os.Rename(s.uploadPath(u), d.Path(store.IncomingFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if _, err := diskfile.Check(d.Path(store.IncomingFile)); errors.Is(err, fs.ErrNotExist) {
+	if err := d.TakeIncoming(s.uploadPath(u)); errors.Is(err, fs.ErrNotExist) {
 		return errors.New("the host no longer has the uploaded file")
 	} else if err != nil {
+		return err
+	}
+	if _, err := diskfile.Check(d.Path(store.IncomingFile)); err != nil {
 		return err
 	}
 	return s.Store.Commit(d.Disk, "")
