@@ -14,7 +14,8 @@ import (
 var (
 	// geofeedRow has a whole network, and then the codes of a country and of a part of it. One such row makes a file with no heading a geofeed.
 	geofeedRow = regexp.MustCompile(`(?m)^[ "]*[\da-fA-F.:]+/\d+[ "]*[,\t][ "]*[A-Z]{2}[ "]*[,\t][ "]*([A-Z]{2}-[A-Z\d]{1,3})?[ "]*([,\t#]|$)`)
-	country    = regexp.MustCompile(`^([A-Za-z]{2})?$`)
+	// country matches a code, nothing, or what a program writes for nothing.
+	country = regexp.MustCompile(`(?i)^([a-z]{2}|none|null|n/a|unknown|-)?$`)
 	// geofeedColumns follow the network, in RFC 8805. A row may leave the last ones out.
 	geofeedColumns = []string{"country", "region", "city", "postal_code"}
 )

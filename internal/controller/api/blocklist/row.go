@@ -118,6 +118,9 @@ func (p purpose) readRow(cells []cell) (entry, description string, _ error) {
 	underIP := func(c cell) bool { return c.heading != "" && ipHeading.MatchString(headingWords(c.heading)) }
 	hasIPColumn := slices.ContainsFunc(cells, underIP)
 	cells = slices.DeleteFunc(cells, func(c cell) bool { return c.text == "" && c.role != prefixLength })
+	if len(cells) == 0 {
+		return "", "", errors.New("it has no address")
+	}
 	i := slices.IndexFunc(cells, cell.isEntry)
 	if i < 0 { // The likeliest cell says what is wrong.
 		i = max(0, slices.IndexFunc(cells, func(c cell) bool { return dottedQuad.MatchString(c.text) }))

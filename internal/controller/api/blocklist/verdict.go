@@ -48,7 +48,7 @@ var (
 	// exception matches a section whose entries are taken out of the others.
 	exception = regexp.MustCompile(`\b(not|exclu\w+|except\w*|ignored?|removed?|deleted?)\b`)
 	// harmless matches the name of a nested member that only describes, as noteHeading does.
-	harmless = regexp.MustCompile(`\b(meta|metadata|info|annotation|link|url|domain|hostname|fingerprint|key|location|geo\w*|region|city|zone|coordinate|datacenter|owner|contact|provider|service|pagination)s?$`)
+	harmless = regexp.MustCompile(`^sources?\b|\b(meta|metadata|info|annotation|link|url|domain|hostname|fingerprint|key|location|geo\w*|region|city|zone|coordinate|datacenter|owner|contact|provider|service|pagination)s?$`)
 )
 
 // checkTaken refuses a cell which says that its row is not to be taken.
