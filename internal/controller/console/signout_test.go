@@ -24,28 +24,58 @@ func (b *browser) leaveFor(script, arrived string) {
 	})
 }
 
+// leave goes to another site, and so puts the page in the back/forward cache.
+func (b *browser) leave() {
+	b.t.Helper()
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("<html><p id=elsewhere>")) }))
+	b.t.Cleanup(elsewhere.Close)
+	b.leaveFor(`location.assign("`+elsewhere.URL+`")`, "window.elsewhere")
+}
+
 func TestBackDoesNotUndoASignOut(t *testing.T) {
 	t.Parallel()
 	b, cluster := newBrowser(t), apitest.Start(t)
-	elsewhere := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("<html><p id=elsewhere>")) }))
-	defer elsewhere.Close()
 	const fromCache = "window.first"
-	leave := func() { b.leaveFor(`location.assign("`+elsewhere.URL+`")`, "window.elsewhere") }
 	b.open(cluster, "/tenants", cluster.Access.Token)
 	b.see("main", "New tenant")
 	evaluate[bool](b, "window.first = true")
 
-	leave()
+	b.leave()
 	b.leaveFor("history.back()", fromCache)
 	b.see("main", "New tenant")
 
-	leave()
+	b.leave()
 	b.leaveFor(`location.assign("`+cluster.HTTP.URL+console.Path+`")`, `document.querySelector("#account button")`)
 	b.click("Sign out")
 	b.seeCount(".sign-in", 1)
 	b.leaveFor("history.go(-2)", fromCache)
 	b.seeCount(".sign-in", 1)
 	want(t, "the token is in the tab", strings.Contains(evaluate[string](b, "JSON.stringify([sessionStorage, localStorage])"), cluster.Access.Token), false)
+	b.do(chromedp.Reload())
+	b.seeCount(".sign-in", 1)
+}
+
+func TestASignOutEndsTheSignInOfEachPageOfItsTab(t *testing.T) {
+	t.Parallel()
+	b, cluster := newBrowser(t), apitest.Start(t)
+	home := cluster.HTTP.URL + console.Path + "#/tenants"
+	signIn := func() {
+		evaluate[bool](b, `(field => (field.value = %q, !field.form.requestSubmit()))(document.querySelector("[name=token]"))`, cluster.Access.Token)
+		b.see("main", "New tenant")
+	}
+	b.do(chromedp.Navigate(home))
+	b.seeCount(".sign-in", 1)
+	evaluate[bool](b, "window.first = true")
+	b.leave()
+	b.leaveFor(`location.assign("`+home+`")`, `document.querySelector(".sign-in")`)
+	evaluate[bool](b, "window.second = true")
+	signIn()
+
+	b.leaveFor("history.go(-2)", "window.first")
+	signIn()
+	b.click("Sign out")
+	b.leaveFor("history.go(2)", "window.second")
+	b.seeCount(".sign-in", 1)
 	b.do(chromedp.Reload())
 	b.seeCount(".sign-in", 1)
 }

@@ -7,26 +7,30 @@ export const recall = (name) => JSON.parse(sessionStorage.getItem(`palisade-${na
 export const keep = (name, value) => sessionStorage.setItem(`palisade-${name}`, JSON.stringify(value));
 
 // A page that Back revives may have its own, older copy of sessionStorage, while localStorage is the same for all.
-// So a token counts only while its mark is there. A mark is no secret, and holds the time of the sign-in.
+// So a token counts only while the tab's mark there holds the time of that token's sign-in. A mark is no secret.
 const markPrefix = "palisade-signed-in-";
 // A closed tab leaves its mark behind.
 const marksKept = 1000;
+// The tab's first page names the mark, and no sign-out renames it, so that all its pages share one.
+const mark = recall("mark") ?? markPrefix + crypto.randomUUID();
+keep("mark", mark);
 
-export const isSignedOutElsewhere = () => sessionStorage.getItem(tokenKey) !== null && localStorage.getItem(recall("mark")) === null;
+export const isSignedOutElsewhere = () => sessionStorage.getItem(tokenKey) !== null && Number(localStorage.getItem(mark)) !== recall("since");
 export const ownToken = () => (isSignedOutElsewhere() ? null : sessionStorage.getItem(tokenKey));
 export const hasToken = () => ownToken() !== null;
 
 export function setToken(token) {
   const marks = Object.keys(localStorage).filter((key) => key.startsWith(markPrefix)).sort((a, b) => localStorage[b] - localStorage[a]);
   for (const old of marks.slice(marksKept)) localStorage.removeItem(old);
-  keep("mark", recall("mark") ?? markPrefix + crypto.randomUUID());
-  localStorage.setItem(recall("mark"), Date.now());
+  keep("since", Date.now());
+  localStorage.setItem(mark, recall("since"));
   sessionStorage.setItem(tokenKey, token);
 }
 
 export function forgetTab() {
-  localStorage.removeItem(recall("mark"));
+  if (hasToken()) localStorage.removeItem(mark); // Otherwise it may be that of a later sign-in.
   sessionStorage.clear();
+  keep("mark", mark);
 }
 
 // Whose token it is stays known through a reload, when the API may be unable to say.
