@@ -38,7 +38,7 @@ func diskExport() *cobra.Command {
 			return export(s.Context(), client.VMID(args[0]), to)
 		})
 		if _, ofDownload := errors.AsType[*client.Error](err); ofDownload && length > 0 && !salvage {
-			return fmt.Errorf("%w\nIf it always ends there, its host may be unable to read a part of the disk, and --salvage saves the rest", err)
+			return fmt.Errorf("%w; if it always ends there, its host may be unable to read a part of the disk, and --salvage saves the rest", err)
 		}
 		if err != nil || args[1] == "-" {
 			return err

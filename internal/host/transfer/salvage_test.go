@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,20 +14,29 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
-// The layer lies on a Btrfs, on whose device one block of it no longer matches its checksum.
+// The layer lies on a Btrfs, on whose device some blocks of it no longer match their checksums.
+// The later ones are where the kernel has come to read ahead in large folios.
 func TestASalvageExportsAllThatCanBeRead(t *testing.T) {
 	t.Parallel()
 	h, home := newHost(t), t.TempDir()
-	d := h.give(1, "", "qemu-img create -q -f qcow2 incoming.qcow2 4M; qemu-io -c 'write -q -P 1 0 1M' -c 'write -q -P 0xa7 72k 4k' incoming.qcow2")
+	places := []string{"72k", "1000k", "2084k", "3900k", "7000k"}
+	var mark, zero string
+	for i, at := range places {
+		mark += fmt.Sprintf(" -c 'write -q -P %d %s 4k'", 0xa0+i, at)
+		zero += fmt.Sprintf(" -c 'write -q -z %s 4k'", at)
+	}
+	d := h.give(1, "", "qemu-img create -q -f qcow2 incoming.qcow2 12M; qemu-io -c 'write -q -P 1 0 8M'"+mark+" incoming.qcow2")
 	disktest.MountShared(t, home, "mount -t tmpfs tmpfs $1 && cd $1 && mkdir volume && truncate -s 128M image && mkfs.btrfs -q image && mount -o loop image volume")
-	diskfiletest.Shell(t, home, "cp "+d.Path(store.LayerFile)+" volume/layer; sync -f volume; cp volume/layer expected; qemu-io -c 'write -q -z 72k 4k' expected")
+	diskfiletest.Shell(t, home, "cp "+d.Path(store.LayerFile)+" volume/layer; sync -f volume; cp volume/layer expected; qemu-io"+zero+" expected")
 	image, err := os.OpenFile(filepath.Join(home, "image"), os.O_RDWR, 0)
 	must(t, err)
 	defer image.Close()
 	content, err := io.ReadAll(image)
 	must(t, err)
-	_, err = image.WriteAt([]byte("changed"), int64(bytes.Index(content, bytes.Repeat([]byte{0xa7}, 4096))))
-	must(t, err)
+	for i := range places {
+		_, err = image.WriteAt([]byte("changed"), int64(bytes.Index(content, bytes.Repeat([]byte{byte(0xa0 + i)}, 4096))))
+		must(t, err)
+	}
 	diskfiletest.Shell(t, home, "dd if=volume/layer iflag=nocache count=0 status=none; ln -sf $PWD/volume/layer "+d.Path(store.LayerFile))
 
 	export := func(salvage bool) ([]byte, error) {

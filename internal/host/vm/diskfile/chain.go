@@ -114,22 +114,6 @@ func (l *layer) read(p []byte, at uint64) error {
 	return nil
 }
 
-// salvage reads an extent by the smallest blocks that a host's file system refuses.
-func (l *layer) salvage(e extent, p []byte, at uint64) error {
-	const blockBytes = 4096
-	for len(p) > 0 {
-		n := min(uint64(len(p)), blockBytes-e.offset%blockBytes)
-		if err := e.read(p[:n]); errors.Is(err, syscall.EIO) {
-			clear(p[:n])
-			l.onLost(int64(at), int64(n))
-		} else if err != nil {
-			return err
-		}
-		p, at, e.offset = p[n:], at+n, e.offset+n
-	}
-	return nil
-}
-
 func (e extent) read(p []byte) error {
 	switch {
 	case e.in == nil:
