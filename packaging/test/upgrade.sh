@@ -11,6 +11,7 @@ source "$repo/packaging/test/mishaps.sh"
 longest_gap=5
 
 before_0_4() { [[ $OLD < 0.4 ]]; }
+needs_renewal() { [[ $OLD < 0.6 ]]; }
 # The newest release of each bridge also meets the faults of mishaps.sh.
 has_mishaps() { [[ $OLD > 0.5 ]]; }
 problems() { { palisade status -o json 2>/dev/null || true; } | jq -r '.problems[]'; }
@@ -250,7 +251,11 @@ await guest_says "DHCP answers" "$(times_said "DHCP answers")"
 renewed=$(pgrep -f "qemu-system.* -name $(acme vm show guest -o json | jq -r .id) ")
 expect "the guest's QEMUs" "$(wc -l <<<"$renewed")" 1
 for argument in werror=stop '"direct":true'; do grep -qF "$argument" "/proc/$renewed/cmdline" || fail "the guest's QEMU lacks $argument"; done
-if [[ $OLD < 0.6 ]] && grep -qx "$renewed" <<<"$qemu"; then fail "the guest has not been renewed"; fi
+if grep -qx "$renewed" <<<"$qemu"; then
+	! needs_renewal || fail "the guest has not been renewed"
+else
+	needs_renewal || fail "the guest has been renewed with no need"
+fi
 expect "the guest's boots" "$(times_said "is up")" 1
 for n in 1 2 3 4 5 6 8; do
 	expect "what $OLD has left on host-$n" "$(ssh host-$n 'nft list tables; ip rule; ip route show table all; ip link' | grep -E 'palisade$|770[12]|pvm' || true)" ""
