@@ -152,6 +152,15 @@ func TestUsageFollowsLivesAndBytes(t *testing.T) {
 		bills[0].VMs = maps.Clone(bills[0].VMs)
 		delete(bills[0].VMs, "db")
 	}
+	// The VM old lives from 3 s to 39 s, and an outage leaves the time from 30 s to 60 s untold.
+	untold := func(name string, life time.Duration) func(*record) {
+		return func(r *record) {
+			billed(func(b *bill, _ *client.VMUsage) {
+				b.Untold, b.VMs[name] = []span{{30 * second, 60 * second}}, client.VMUsage{AddressHours: life.Hours()}
+			})(r)
+			r.powerCut(61 * second)
+		}
+	}
 	broken := []string{usageTold}
 	tryDoctorings(t, sample, doctorings{
 		"sound":                {sound, nil},
@@ -160,6 +169,12 @@ func TestUsageFollowsLivesAndBytes(t *testing.T) {
 		"more CPU than life":   {billed(func(_ *bill, row *client.VMUsage) { row.CPUHours *= 3 }), broken},
 		"no deleted VM":        {billed(func(b *bill, _ *client.VMUsage) { delete(b.VMs, "old") }), broken},
 		"a gap with no cause":  {billed(func(b *bill, _ *client.VMUsage) { b.Gaps = []span{{second / 2, second / 2}} }), broken},
+		"untold with no cause": {billed(func(b *bill, _ *client.VMUsage) { b.Untold = []span{{0, 100 * second}} }), broken},
+		"an untold end":        {untold("old", 27*second), nil},
+		"an untold beginning":  {untold("stranger", 40*second), nil},
+		"lost before it":       {untold("old", 20*second), broken},
+		"billed once deleted":  {untold("old", 57*second), broken},
+		"billed before asked":  {untold("stranger", 70*second), broken},
 		"bytes counted twice":  {billed(func(_ *bill, row *client.VMUsage) { row.SentBytes++ }), broken},
 		"bytes as the outside": {billed(func(_ *bill, row *client.VMUsage) { row.SentOutsideBytes++ }), broken},
 		"bytes lost":           {billed(func(_ *bill, row *client.VMUsage) { row.ReceivedBytes-- }), broken},

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"net/netip"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -105,7 +107,7 @@ func (c *checker) usage() {
 	for i, b := range c.Bills {
 		c.expect(usageTold, reflect.DeepEqual(b, whole), func() string { return fmt.Sprintf("controller %d reports other usage than the first", i) })
 	}
-	for _, gap := range whole.Gaps {
+	for _, gap := range slices.Concat(whole.Gaps, whole.Untold) {
 		caused := gap.To < c.Loaded || c.anyFault(func(f *fault) bool { return f.Outage && f.Start-usageLags <= gap.From && gap.To <= f.Healthy })
 		c.expect(usageTold, caused, func() string { return fmt.Sprintf("no outage explains the gap %v%s", gap, c.during(gap.To)) })
 	}
@@ -146,11 +148,13 @@ func (c *checker) hours(b bill, name string, creation, deletion *change) {
 		return d
 	}
 	born, died, row := dated(creation), dated(deletion), b.VMs[name]
-	for _, unwatched := range b.Untold { // Only its host can have dated what happened then.
-		for _, end := range []*span{&born, &died} {
-			if end.From <= unwatched.To && unwatched.From <= end.To {
-				*end = span{min(end.From, unwatched.From), max(end.To, unwatched.To)}
-			}
+	// In an untold time a VM counts while its host saw it. That may be less than its life, but never before it was asked for, or after its deletion took effect.
+	for _, untold := range b.Untold {
+		if born.From <= untold.To && untold.From <= born.To {
+			born.To = max(born.To, untold.To)
+		}
+		if deletion != nil && died.From <= untold.To && untold.From <= died.To {
+			died = span{min(died.From, untold.From), max(died.To, min(untold.To, cmp.Or(deletion.Confirmed, untold.To)+datedLate))}
 		}
 	}
 	least, most := counted(born.To, died.From), counted(born.From, died.To)
