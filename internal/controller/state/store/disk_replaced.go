@@ -56,12 +56,16 @@ func (s *View) LeftBy(t id.Tenant, v id.VM) (disks []*model.Disk) {
 }
 
 // leftByTenant is LeftBy for all of a tenant's VMs, those that are deleted included.
+// A disk that is older than the tenant is a deleted tenant's, whose id a release before 0.7.0 has given away.
 func (s *View) leftByTenant(t id.Tenant) (disks []*model.Disk) {
+	owner, _ := s.Tenant(t)
 	for key := range s.left.From(leftDisk{tenant: t}) {
 		if key.tenant != t {
 			break
 		}
-		disks = append(disks, s.Disk(key.disk))
+		if d := s.Disk(key.disk); d.Replaced || cmp.Or(d.Created, owner.Created) >= owner.Created {
+			disks = append(disks, d)
+		}
 	}
 	return disks
 }
