@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
+	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
 
 // recorder feeds the history. Its methods are called as the log calls the machine.
@@ -54,7 +55,7 @@ func (c *controller) openHistory() (closeIt func(), err error) {
 	}
 	c.history.peers = &http.Client{Transport: &http.Transport{
 		TLSClientConfig: trust, TLSHandshakeTimeout: 2 * time.Second, ResponseHeaderTimeout: 5 * time.Second,
-		DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext: (&net.Dialer{Timeout: 2 * time.Second, Control: reachable.FromAfar}).DialContext,
 	}}
 	return func() {
 		c.history.peers.CloseIdleConnections()

@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
+	"github.com/palisade-cloud/palisade/internal/node/reachable"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
 
@@ -226,12 +227,12 @@ func ReadHost(dir string) (name string, _ HostNetwork, _ error) {
 func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: timing.Renew, Interval: timing.Renew},
-		Control: func(_, _ string, raw syscall.RawConn) error {
+		Control: func(network, address string, raw syscall.RawConn) error {
 			var refused error
 			err := raw.Control(func(fd uintptr) {
 				refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timing.DeadLink.Milliseconds()))
 			})
-			return errors.Join(err, refused)
+			return errors.Join(err, refused, reachable.FromAfar(network, address, raw))
 		},
 	}
 	if h.Source.IsValid() {

@@ -57,10 +57,11 @@ func agentCommand() *cobra.Command {
 }
 
 func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable bool, log *slog.Logger) error {
-	udp, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(h.Witness))
+	bound, err := (&net.ListenConfig{Control: reachable.FromAfar}).ListenPacket(ctx, "udp4", h.Witness.String())
 	if err != nil {
 		return err
 	}
+	udp := bound.(*net.UDPConn)
 	defer udp.Close()
 	boot, err := boottime.Boot()
 	if err != nil {

@@ -74,11 +74,12 @@ func (f *findings) report(out io.Writer, subject string) error {
 
 func upgradeCheckCommand() *cobra.Command {
 	var (
-		dir       string
-		plan      networkPlan
-		natPlan   natFlags
-		resolvers []net.IP
-		zones     []string
+		dir        string
+		plan       networkPlan
+		natPlan    natFlags
+		resolvers  []net.IP
+		zones      []string
+		management []string
 	)
 	cmd := &cobra.Command{
 		Use:   "upgrade-check",
@@ -117,6 +118,10 @@ func upgradeCheckCommand() *cobra.Command {
 			if err := f.checkZones(resolvers, zones); err != nil {
 				return err
 			}
+			routes, err := netlink.RouteList(nil, netlink.FAMILY_V4)
+			if err := errors.Join(err, f.checkRoutingPeers(routes, management)); err != nil {
+				return err
+			}
 			f.checkStore(qemuDir(dir))
 			if err := qemu.TryStart(cmd.Context(), dir); err != nil {
 				f.problem("it could start or renew no guest: %v", err)
@@ -127,6 +132,7 @@ func upgradeCheckCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "dir", hostDir, "the agent's folder")
 	cmd.Flags().IPSliceVar(&resolvers, "guest-dns", nil, "the agent's flag of that name")
 	cmd.Flags().StringSliceVar(&zones, "dns-zones", nil, "the `ZONE`s under .internal that you will delegate to those resolvers during the upgrade, or none")
+	cmd.Flags().StringSliceVar(&management, "management", nil, "the shield's flag of that name")
 	plan.register(cmd)
 	natPlan.register(cmd)
 	cmd.AddCommand(checkRulesCommand())

@@ -16,6 +16,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/node/pause"
+	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
 
 const (
@@ -111,7 +112,7 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 
 func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 	addr := t.address(to)
-	plain, err := connect(t.ctx, new(net.Dialer).DialContext, addr)
+	plain, err := connect(t.ctx, (&net.Dialer{Control: reachable.FromAfar}).DialContext, addr)
 	if err != nil {
 		return nil, err
 	}

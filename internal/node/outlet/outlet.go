@@ -75,9 +75,11 @@ func (o *Outlet) drains() (drains bool) {
 
 // takeOver shares the port only once it is bound, so that a second daemon on it is still refused.
 func (o *Outlet) takeOver() error {
-	var size int
+	var size, ttl int
 	err := control(o.bound, func(fd int) (err error) {
-		size, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
+		if size, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF); err == nil {
+			ttl, err = unix.GetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL)
+		}
 		return errors.Join(err, sharePort(fd))
 	})
 	if err != nil {
@@ -89,7 +91,8 @@ func (o *Outlet) takeOver() error {
 		return err
 	}
 	conn := opened.(*net.UDPConn)
-	if err := errors.Join(control(conn, receiveOnFirst), conn.SetWriteBuffer(size/2)); err != nil { // the kernel doubles a size
+	keepTTL := func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, ttl) }
+	if err := errors.Join(control(conn, receiveOnFirst), control(conn, keepTTL), conn.SetWriteBuffer(size/2)); err != nil { // the kernel doubles a size
 		conn.Close()
 		return err
 	}
