@@ -68,6 +68,7 @@ type controller struct {
 	usage          *usage.Keeper
 	log            *consensus.Node
 	keeper         clock.Keeper
+	leastGuess     leastGuess
 	contact        contact
 	leadership     atomic.Pointer[leadership]
 	snapshotWanted atomic.Bool

@@ -41,14 +41,17 @@ func (c *controller) choreLoop(ctx context.Context) {
 
 // scheduleLoop has the leader give VMs' schedules their turns. A backlog takes a small share of the applier's time.
 func (c *controller) scheduleLoop(ctx context.Context) {
-	const pace = apply.SchedulesAtOnce * time.Second / 2000
+	const pace, lookInStop = apply.SchedulesAtOnce * time.Second / 2000, 10 * time.Second
+	last := time.Now()
 	for wait := time.Second; pause.For(ctx, wait) == nil; {
-		due := 0
+		due, now := 0, c.Present()
 		if c.leads() {
-			c.Peek(func(s *store.View) { due = len(s.SchedulesToRun(c.Present().Time, apply.SchedulesAtOnce+1)) })
+			c.Peek(func(s *store.View) { due = len(s.SchedulesToRun(now.Time, apply.SchedulesAtOnce+1)) })
 		}
 		wait = time.Second
-		if due > 0 {
+		// An earlier guess may have been ahead of this one, and put every turn far off.
+		if due > 0 || now.Guessed && c.leads() && c.replica.State().ScheduleCount() > 0 && time.Since(last) >= lookInStop {
+			last = time.Now()
 			_, _ = c.Submit(ctx, &apply.Command{RunSchedules: &apply.RunSchedules{}}) // The next turn tries again.
 		}
 		if due > apply.SchedulesAtOnce {

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -22,8 +23,35 @@ const (
 )
 
 // Present tells the cluster's time, and the date.
-func (c *controller) Present() model.Present {
-	return c.replica.State().Clock().Present(c.steady(), c.Wall)
+func (c *controller) Present() model.Present { return c.presentAt(c.steady()) }
+
+func (c *controller) presentAt(steady model.SteadyReading) model.Present {
+	k := c.replica.State().Clock()
+	now := k.Present(steady, c.Wall)
+	if now.Guessed {
+		now.Time = max(now.Time, c.leastGuess.at(k.Reached, steady))
+	}
+	return now
+}
+
+// leastGuess counts on from the last time that the log has reached. A guess would otherwise stand still, and schedules with it,
+// for as long as the wall clock is behind that time.
+type leastGuess struct {
+	mu      sync.Mutex
+	reached model.Time
+	seenMS  int64
+}
+
+func (g *leastGuess) at(reached model.Time, steady model.SteadyReading) model.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if reached > g.reached {
+		g.reached, g.seenMS = reached, steady.MS
+	}
+	if g.reached == 0 { // The log has yet to begin.
+		return 0
+	}
+	return g.reached + model.Time(steady.MS-g.seenMS)
 }
 
 // reading is the cluster's time, for the packages that count in time.Time.
@@ -41,7 +69,7 @@ func (c *controller) nameSteadyClock(node uint64) model.SteadyClock {
 // stamp times a command as the leader logs it. It may have been long on its way.
 func (c *controller) stamp(command []byte) []byte {
 	steady := c.steady()
-	return apply.Stamp(command, c.replica.State().Clock().Present(steady, c.Wall).Time, steady)
+	return apply.Stamp(command, c.presentAt(steady).Time, steady)
 }
 
 // clockMessage is the leader's question or, with Readings, the answer to it.
@@ -143,11 +171,13 @@ func (c *controller) deadlineLoop(ctx context.Context) {
 	var turns apply.ExpiryTurns
 	for wait := time.Duration(0); pause.For(ctx, wait) == nil; {
 		wait = clock.Every
-		if now, leads := c.timeToEnd(); leads {
-			if due := turns.Next(c.replica.State(), now); due != nil {
-				_, _ = c.Submit(ctx, &apply.Command{Expire: due}) // else next time
-				wait = pace
-			}
+		if now, leads := c.timeToEnd(); !leads {
+			turns = apply.ExpiryTurns{}
+		} else if due := turns.Next(c.replica.State(), now); due != nil {
+			began := c.Now()
+			_, _ = c.Submit(ctx, &apply.Command{Expire: due}) // else next time
+			turns.Took(c.Now().Sub(began))
+			wait = pace
 		}
 	}
 }

@@ -13,4 +13,6 @@
 
 A gap counts from the last command, so a failover of over 4 s may pass for an outage. That errs towards keeping data. None of the other options was built.
 
+**A stall leaves no gap.** While the followers' disks hang, the leader goes on stamping commands that cannot commit. It therefore times each of its own `Expire` commands, and after one that took over a lease, the next says so.
+
 **Other timers.** Tokens, rules, blocks and idempotency keys end on time too, but hold no guest's data. Pruning follows a new snapshot and no clock. Kept disks have no timer.

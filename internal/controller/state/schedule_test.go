@@ -341,3 +341,43 @@ func TestAScheduleThatOnlyWaitsIsNotFailing(t *testing.T) {
 		equal(t, "the failures after "+name, f.schedule("db").Failures, 0)
 	}
 }
+
+func TestAGuestIsSavedWhileItsLiveMoveAwaitsADeadTarget(t *testing.T) {
+	f := snapshotFixture(t)
+	f.clear(f.tenant)
+	to := f.otherHosts(f.vm("db").Host)[0]
+	f.change(hourly("db", 9))
+	f.save("db")
+	f.change(moveLive("db", to))
+	f.prepared("db")
+	f.lose(to)
+	taken := f.turn("db")
+	if equal(t, "the step", f.vm("db").Transfer.Step, model.TransferBinding); taken == nil {
+		t.Fatalf("no snapshot is taken: %s", f.schedule("db").Problem)
+	}
+	f.join(to)
+	f.noteStore(to, vm.StoreStatus{ID: id.Store(to), HoldsMiB: 1000})
+	f.clear(f.tenant)
+	equal(t, "the step during the snapshot", f.vm("db").Transfer.Step, model.TransferBinding)
+	f.ends(taken, "")
+	equal(t, "the step after it", f.vm("db").Transfer.Step, model.TransferMirroring)
+}
+
+func TestAGuessThatGoesBackDelaysNoSnapshotWhileTheClockStaysStopped(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(hourly("db", 1))
+	f.save("db")
+	truth, guess := f.now, model.SteadyReading{Clock: model.Offline}
+	for _, f.now = range []model.Time{truth.Add(1000 * time.Hour), truth.Add(time.Minute)} {
+		f.must(apply.Command{Steady: guess, RunSchedules: &apply.RunSchedules{}})
+	}
+	equal(t, "the next is within the hour", f.schedule("db").Turn.Sub(f.now) <= time.Hour, true)
+}
+
+func TestANewIntervalLeavesANewVMItsSecondSnapshot(t *testing.T) {
+	f := snapshotFixture(t)
+	f.change(every("db", 86400))
+	f.save("db")
+	f.change(every("db", 7*86400))
+	equal(t, "it comes by the age of 10 minutes", f.turn("db").Created.Sub(f.vm("db").Created) <= 10*time.Minute+time.Second, true)
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
@@ -61,5 +62,34 @@ func TestAfterAMoveOnlyTheSnapshotsThatThePlaceHasAreSound(t *testing.T) {
 			}
 			equal(t, "the chores", len(f.AllChores()), 0)
 		})
+	}
+}
+
+func TestAfterARestoreOnlyTheSnapshotsThatAreLeftAreSoundAndRecoveredFrom(t *testing.T) {
+	for _, age := range []time.Duration{0, 9 * time.Hour} {
+		for deleted := range 1 << 3 {
+			t.Run(fmt.Sprintf("%v %03b", age, deleted), func(t *testing.T) {
+				f := snapshotFixture(t)
+				names := []string{f.takeSnapshot("by-hand").Name}
+				f.change(hourly("db", 2))
+				names = append(names, f.save("db"), f.save("db"))
+				var lacks []id.Version
+				for i, name := range names {
+					if deleted>>i&1 != 0 {
+						lacks = append(lacks, f.shot(name).Version)
+					}
+				}
+				f.now = f.now.Add(age)
+				f.restoreAndSettle()
+				f.seekIn(lacks...)
+				for i, name := range names {
+					equal(t, "whether "+name+" is sound", f.shot(name).IsSound(), deleted>>i&1 == 0)
+				}
+				equal(t, "the chores", len(f.AllChores()), 0)
+				f.lose(f.hostIDs[0])
+				from, obstacle := f.RecoveryOf(f.vm("db"))
+				equal(t, "whether a recovery is refused: "+obstacle, from == nil, len(lacks) == len(names))
+			})
+		}
 	}
 }

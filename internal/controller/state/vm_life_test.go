@@ -171,3 +171,25 @@ func TestAnIdleLeaderLogsNothingUntilATTLIsNear(t *testing.T) {
 	f.serve(59 * time.Minute)
 	equal(t, "the version", f.Ledger().Version(), set)
 }
+
+// While the followers' disks stall, the leader goes on stamping commands, and they all commit at the end.
+func TestATTLThatEndsWhileNothingCommitsOnlyStopsItsVM(t *testing.T) {
+	for stall, stays := range map[time.Duration]bool{4 * time.Second: false, 25 * time.Second: true} {
+		for _, life := range []int{3, 30} {
+			f := newFixture(t, 1, "10.0.0.0/24")
+			f.change(createVM("job"), ttl("job", life))
+			var turns apply.ExpiryTurns
+			f.serve(stall)
+			turns.Took(stall)
+			for range 40 {
+				if c := turns.Next(f.View, f.now); c != nil {
+					f.must(apply.Command{Expire: c})
+					turns.Took(time.Millisecond)
+				}
+				f.now = f.now.Add(time.Second)
+			}
+			equal(t, "after a stall of "+stall.String()+", whether the VM stays", f.vm("job") != nil, stays)
+			equal(t, "whether it runs", f.vm("job") != nil && !f.vm("job").Stopped, false)
+		}
+	}
+}

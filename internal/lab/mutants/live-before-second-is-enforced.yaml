@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/apply/transfer_live.go
     old: |
-      case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.HostEntry(v.Transfer.To).ReachesStore():
+      case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.HostEntry(v.Transfer.To).ReachesStore() && w.Capturing(v.ID) == nil:
     new: |
-      case step == model.TransferBinding:
+      case step == model.TransferBinding && w.Capturing(v.ID) == nil:

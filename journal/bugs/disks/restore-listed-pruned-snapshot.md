@@ -6,8 +6,8 @@ Found by a model tester of release 0.6.0, on the real programs.
 
 **Cause.** The backup's list was believed, whatever its age.
 
-**Fix.** A restore counts the slots that have passed since the backup, and marks as `MaybeLost` each snapshot that its schedule would have pruned in those. That goes by the restoring machine's time of day. It does not cover a snapshot that was deleted by hand, and later snapshots stay unlisted: both need a host to read the repository's manifests.
+**Fix.** A restore counts the slots that have passed since the backup, and marks as `MaybeLost` each snapshot that its schedule would have pruned in those. That goes by the restoring machine's time of day. [Hosts then look](restore-refused-whole-snapshots.md) for every snapshot. Later snapshots stay unlisted.
 
 **Tests.** `TestNoDiskIsGivenUpForASnapshotThatHasBeenPrunedSinceTheBackup`.
 
-**Cost.** If the cluster was down for all that time, the snapshots are whole, and each must be restored once before a recovery takes it.
+**Cost.** If the cluster was down for all that time, the snapshots are whole, and a recovery waits until a host has found one.

@@ -6,7 +6,7 @@ Found by a model tester of release 0.6.0, on the real programs.
 
 **Cause.** `IsBusyFor` counted every tenant's snapshots on the host. Any move ruled a snapshot out, even one that only waited. `SchedulesToRun` returned nothing while the clock was stopped.
 
-**Fix.** A schedule waits only for its own VM's snapshot, or its tenant's scheduled ones, since the host's turns are fair. A snapshot is allowed until a move takes its turn, and while the guest ignores its button. A stopped clock holds only pruning and recovery, and its start takes back the times that a guess had put far ahead. No snapshot is taken while a move copies the disk, or while the leader's guess stands still because its time of day is behind the log's.
+**Fix.** A schedule waits only for its own VM's snapshot, or its tenant's scheduled ones, since the host's turns are fair. A snapshot is allowed until a move takes its turn, and while the guest ignores its button. A stopped clock holds only pruning and recovery, and its start takes back the times that a guess had put far ahead. No snapshot is taken while a move copies the disk. [Three more waits](schedule-awaited-dead-target.md) were ended later.
 
 **Tests.** `TestSchedulesKeepTheirPromisesBesideObstacles`, `TestAStoppedClockHoldsPruningAndItsGuessDelaysNoSnapshot`.
 

@@ -20,6 +20,8 @@ type Expire struct {
 	// VMs end unless they have been given a time after VMsUntil since.
 	VMs      []id.VM    `cbor:"1380,keyasint,omitempty"`
 	VMsUntil model.Time `cbor:"1381,keyasint,omitempty"`
+	// AfterStall says that the leader's last such command took over a lease to commit. That is an outage, though it leaves no gap between stamps.
+	AfterStall bool `cbor:"1382,keyasint,omitempty"`
 }
 
 // ExpiredBlock is ignored if the block has been given another end since.
@@ -48,6 +50,9 @@ func (all editors) store(w *write) {
 }
 
 func (w *write) expire(c *Expire) {
+	if c.AfterStall {
+		w.Settings().ServedSince = w.at
+	}
 	editors := editors{}
 	for _, due := range c.Groups {
 		if stored := w.FindGroup(due); stored != nil {

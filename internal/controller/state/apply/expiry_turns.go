@@ -2,10 +2,12 @@ package apply
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/controller/state/store"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // These are in edits, as Impact counts them.
@@ -20,14 +22,18 @@ const (
 
 // ExpiryTurns shares the commands that end rules, blocks and VMs evenly between the tenants that have any due. The zero value is ready.
 type ExpiryTurns struct {
-	last id.Tenant
+	last    id.Tenant
+	stalled bool
 }
+
+// Took is told how long the last command took to be applied.
+func (x *ExpiryTurns) Took(d time.Duration) { x.stalled = d > timing.Lease }
 
 // Next returns the command to log now, or nil. One that ends nothing shows that the cluster serves.
 func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
 	due := s.TenantsDue(now)
 	from, _ := slices.BinarySearch(due, x.last+1)
-	c, share := new(Expire), max(expiryWork/max(len(due), 1), leastExpiryWork)
+	c, share := &Expire{AfterStall: x.stalled}, max(expiryWork/max(len(due), 1), leastExpiryWork)
 	for i, work := 0, 0; i < len(due) && work < expiryWork; i++ {
 		x.last = due[(from+i)%len(due)]
 		took := c.addBlocks(s, x.last, now, share)
@@ -43,7 +49,7 @@ func (x *ExpiryTurns) Next(s *store.View, now model.Time) *Expire {
 	}
 	if s.OwesLives() {
 		c.Committed = s.Ledger().Version()
-	} else if c.Blocks == nil && c.Groups == nil && c.VMs == nil && !s.OwesBeat(now) {
+	} else if c.Blocks == nil && c.Groups == nil && c.VMs == nil && !c.AfterStall && !s.OwesBeat(now) {
 		return nil
 	}
 	return c

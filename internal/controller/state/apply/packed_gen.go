@@ -2016,6 +2016,7 @@ func appendPackedExpire(b []byte, x *Expire) []byte {
 	has1 |= pack.Bit(x.Committed != 0, 3)
 	has1 |= pack.Bit(len(x.VMs) > 0, 4)
 	has1 |= pack.Bit(x.VMsUntil != 0, 5)
+	has1 |= pack.Bit(bool(x.AfterStall), 6)
 	b = pack.AppendNumber(b, has1)
 	if has1&(1<<0) != 0 {
 		b = pack.AppendNumber(b, uint64(x.RulesUntil))
@@ -2052,7 +2053,7 @@ func appendPackedExpire(b []byte, x *Expire) []byte {
 }
 
 func readPackedExpire(r *pack.Reader, x *Expire) {
-	has1 := r.Mask(6)
+	has1 := r.Mask(7)
 	if has1&(1<<0) != 0 {
 		x.RulesUntil = model.Time(r.Number())
 	}
@@ -2084,6 +2085,7 @@ func readPackedExpire(r *pack.Reader, x *Expire) {
 	if has1&(1<<5) != 0 {
 		x.VMsUntil = model.Time(r.Number())
 	}
+	x.AfterStall = has1&(1<<6) != 0
 }
 
 func appendPackedEditDefaultBlocks(b []byte, x *EditDefaultBlocks) []byte {
@@ -6115,6 +6117,7 @@ var (
 		Committed  id.Version
 		VMs        []id.VM
 		VMsUntil   model.Time
+		AfterStall bool
 	}(Expire{})
 	_ = struct {
 		_      struct{}
@@ -6464,4 +6467,4 @@ var (
 )
 
 // PackedLayout tells this format from any other.
-const PackedLayout = 0x42fa9e11
+const PackedLayout = 0x6625b486

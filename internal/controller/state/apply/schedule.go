@@ -29,6 +29,9 @@ func (w *write) runSchedules() {
 	for _, turn := range turns {
 		w.runSchedule(w.VM(turn.Tenant, model.VMRef{ID: turn.VM}), unrecovered[turn.VM])
 	}
+	if w.Clock().Stopped != 0 && len(turns) < SchedulesAtOnce {
+		w.restartSchedules()
+	}
 }
 
 // editSchedule passes over a VM that has none.
@@ -75,15 +78,20 @@ func (w *write) runSchedule(v *model.VM, unrecovered string) {
 			return
 		}
 		w.editSchedule(v.ID, func(s *model.Schedule) {
-			s.Due = s.NextSlot(w.at)
-			if booted := v.Created.Add(firstBoot); w.at < booted {
-				s.Due = min(s.Due, booted)
-			}
+			s.Due = w.byFirstBoot(v, s.NextSlot(w.at))
 			if s.Turn, s.Queued = s.Due, false; s.Failures == 0 {
 				s.Problem = ""
 			}
 		})
 	}
+}
+
+// byFirstBoot brings a new VM's next snapshot forward.
+func (w *write) byFirstBoot(v *model.VM, due model.Time) model.Time {
+	if booted := v.Created.Add(firstBoot); w.at < booted {
+		return min(due, booted)
+	}
+	return due
 }
 
 // failSchedule tells the trail only of the failure that makes the schedule a failing one.
@@ -113,7 +121,7 @@ func (w *write) followSchedule(was, now *model.VM) {
 		w.editSchedule(now.ID, func(s *model.Schedule) {
 			if every := now.Safeguards.SnapshotEvery; s.Every != every && s.Due > w.at {
 				last := min(max(s.Due.Add(-s.Every.Duration()), s.Saved), w.at)
-				s.Due = max(last.Add(every.Duration()), w.at)
+				s.Due = w.byFirstBoot(now, max(last.Add(every.Duration()), w.at))
 				s.Turn = s.Due
 			}
 			if s.Every != now.Safeguards.SnapshotEvery {
@@ -198,14 +206,12 @@ func (w *write) wakeQueued(ended *model.DiskSnapshot) {
 	}
 }
 
-// restartSchedules follows a stop of the clock, in which a guess may have put their times far ahead.
+// restartSchedules is for a stop of the clock and its end, since a guess may have put their times far ahead.
 func (w *write) restartSchedules() {
 	for _, s := range w.AllSchedules() {
-		w.editSchedule(s.VM, func(s *model.Schedule) {
-			if max(s.Due, s.Turn, s.Since).Sub(w.at) > s.Every.Duration() {
-				s.Due, s.Turn, s.Since = w.at, w.at, w.at
-			}
-		})
+		if max(s.Due, s.Turn, s.Since).Sub(w.at) > s.Every.Duration() {
+			w.editSchedule(s.VM, func(s *model.Schedule) { s.Due, s.Turn, s.Since = w.at, w.at, w.at })
+		}
 	}
 }
 

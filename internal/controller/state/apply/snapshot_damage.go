@@ -76,9 +76,9 @@ func (w *write) forgetDamage() {
 	}
 }
 
-const maybePruned = "the cluster has been restored from a backup so old that its schedule may have deleted it since, and only a restore can tell"
+const maybePruned = "the cluster has been restored from a backup so old that its schedule may have deleted it since, and no host has looked for it yet"
 
-// doubtPruned is for a restore. A schedule's newest snapshot lasts for as many of its slots as it keeps, and each earlier one for one fewer.
+// doubtPruned is for a restore, until hosts have looked. A schedule's newest snapshot lasts for as many of its slots as it keeps, and each earlier one for one fewer.
 func (w *write) doubtPruned() {
 	for _, of := range w.AllSchedules() {
 		slots := int(w.FindVM(of.VM).Safeguards.Keep)

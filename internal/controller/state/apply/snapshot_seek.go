@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"cmp"
+
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -13,12 +15,43 @@ import (
 func (w *write) seekSnapshots() {
 	for _, s := range w.SnapshotsByName() {
 		if s.State == model.SnapshotReady {
-			w.setPresence(s, model.SnapshotSought)
-			diff := w.ChoreFor(s)
-			diff.After.Seeks, diff.After.Judged = true, 0
-			w.StoreChore(diff)
+			w.seek(s, model.SnapshotSought)
 		}
 	}
+}
+
+// seekRestored follows a restore, and needs every chore called off. Any snapshot may have been deleted since the backup.
+func (w *write) seekRestored() {
+	for _, s := range w.SnapshotsByName() {
+		if s.State == model.SnapshotReady {
+			w.seek(s, cmp.Or(s.Presence, model.SnapshotUnchecked))
+		}
+	}
+}
+
+func (w *write) seek(s *model.DiskSnapshot, meanwhile model.SnapshotPresence) {
+	w.setPresence(s, meanwhile)
+	diff := w.ChoreFor(s)
+	diff.After.Seeks, diff.After.Judged = true, 0
+	w.StoreChore(diff)
+}
+
+const goneSinceBackup = "the repository lacks it, so it has probably been deleted since the backup from which the cluster was restored"
+
+// noteFound also ends the doubt that a restore has cast on it.
+func (w *write) noteFound(s *model.DiskSnapshot) {
+	now := *s
+	if now.Presence = model.SnapshotPresent; s.Problem == maybePruned || s.Problem == goneSinceBackup {
+		now.Problem, now.MaybeLost = "", false
+	}
+	w.putSnapshot(&now)
+}
+
+// noteGone is for one that a restored backup lists in vain. There is no place to copy it from, so it is not sought again.
+func (w *write) noteGone(s *model.DiskSnapshot) {
+	now := *s
+	now.Presence, now.MaybeLost, now.Problem = model.SnapshotPresent, true, goneSinceBackup
+	w.putSnapshot(&now)
 }
 
 // hastenSeeks takes the operator's naming of the repository for word that what it lacked may have been copied.
@@ -46,11 +79,13 @@ func (w *write) endSeek(was *model.Chore, failure string, blamed id.Version) {
 		switch {
 		case unanswered || s.Version <= was.Judged || blamed != 0 && s.Version > blamed:
 			now.Seeks = true
+		case s.Version == blamed && s.Presence == model.SnapshotUnchecked:
+			w.noteGone(s)
 		case s.Version == blamed:
 			now.Seeks = true
 			w.setPresence(s, model.SnapshotLacking)
 		default:
-			w.setPresence(s, model.SnapshotPresent)
+			w.noteFound(s)
 		}
 	}
 	if now.Seeks && blamed == 0 {

@@ -105,6 +105,7 @@ type tiding struct {
 func (w *write) forgetSnapshotsUnderWay() {
 	w.callOffChores()
 	w.doubtPruned()
+	w.seekRestored()
 	for _, s := range w.SnapshotsUnderWay() {
 		w.changeSnapshot(model.Diff[model.DiskSnapshot]{Before: s})
 		w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, fmt.Sprintf("forget %s, which was being taken then", s)})

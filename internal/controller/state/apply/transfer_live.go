@@ -31,7 +31,7 @@ func (w *write) approachHandover(v *model.VM, staged *model.Disk) {
 	case v.Reported != vm.Running || w.DiskGrows(v):
 	case step == model.TransferPreparing && staged.Prepared && v.Second == model.SecondHost{} && w.HasTurn(v):
 		w.bindSecond(v)
-	case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.HostEntry(v.Transfer.To).ReachesStore():
+	case step == model.TransferBinding && w.Enforced(v.Tenant, v.Second.Since) && w.HostEntry(v.Transfer.To).ReachesStore() && w.Capturing(v.ID) == nil:
 		for _, disk := range [...]id.Disk{v.Disk, v.NextDisk} {
 			offered := *w.Disk(disk)
 			offered.Handover, offered.Verdict, offered.Reclaimed = v.NextDisk, vm.Verdict{}, false

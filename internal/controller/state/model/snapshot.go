@@ -57,7 +57,7 @@ type DiskSnapshot struct {
 	Damaged id.Version `cbor:"20,keyasint,omitempty"`
 	// MaybeLost says that the repository is likely to lack it. Its Problem says why.
 	MaybeLost bool `cbor:"1341,keyasint,omitempty"`
-	// Presence is what hosts have found of a ready one since the repository's address last changed.
+	// Presence is what hosts have found of a ready one since the repository's address last changed, or the cluster was restored.
 	Presence SnapshotPresence `cbor:"1400,keyasint,omitempty"`
 	// Scheduled says that its VM's Schedule has taken it, and so may prune it.
 	Scheduled bool `cbor:"1340,keyasint,omitempty"`
@@ -70,6 +70,8 @@ const (
 	SnapshotPresent SnapshotPresence = iota
 	SnapshotSought
 	SnapshotLacking
+	// SnapshotUnchecked is one that a restored backup lists. It counts as present until a host has looked, since that takes long in a large cluster.
+	SnapshotUnchecked
 )
 
 // IsSound reports whether it is whole, as far as anyone knows.
@@ -78,6 +80,11 @@ func (s *DiskSnapshot) IsSound() bool { return s.State == SnapshotReady && s.Tro
 // IsUsable is IsSound, but for doubts. That a part could not be read is only a doubt, since the repository may have been busy.
 func (s *DiskSnapshot) IsUsable() bool {
 	return s.State == SnapshotReady && (s.Damaged == 0 || s.Signs == vm.SnapshotUnread)
+}
+
+// IsLikelyThere is IsUsable, with no cause to think that the repository lacks it.
+func (s *DiskSnapshot) IsLikelyThere() bool {
+	return s.IsUsable() && !s.MaybeLost && (s.Presence == SnapshotPresent || s.Presence == SnapshotUnchecked)
 }
 
 // Ref is for one that has been ready.

@@ -73,9 +73,9 @@ func (v *VM) Halted() bool {
 // and would otherwise be left off by that very press.
 func (v *VM) IsHeldOff() bool { return v.Halted() && v.Reported != vm.Ignored }
 
-// IsLeavingDisk reports whether a transfer is at work on the VM's disk. A move that awaits its turn, or a guest that ignores its button, is not.
+// IsLeavingDisk reports whether a transfer is at work on the VM's disk. A move that awaits its turn, its target or a deaf guest is not.
 func (v *VM) IsLeavingDisk() bool {
-	return v.NextDisk != 0 && (v.Transfer.To == 0 || v.IsHeldOff() || v.Transfer.Step >= TransferBinding)
+	return v.NextDisk != 0 && (v.Transfer.To == 0 || v.IsHeldOff() || v.MayHaveLeft())
 }
 
 // RestartKeepingForce is restart for a step that must not soften the owner's forced stop.

@@ -48,9 +48,7 @@ func (s *View) RecoveryOf(v *model.VM) (from *model.DiskSnapshot, obstacle strin
 	case from == nil:
 		return nil, "it has no sound snapshot"
 	case v.Recovering != 0: // It has no disk left to give up.
-	case !slices.ContainsFunc(s.snapshots.ofVM(v.ID), func(found *model.DiskSnapshot) bool {
-		return found.IsUsable() && !found.MaybeLost && found.Presence == model.SnapshotPresent
-	}):
+	case !slices.ContainsFunc(s.snapshots.ofVM(v.ID), (*model.DiskSnapshot).IsLikelyThere):
 		return nil, "the repository may have lost all its snapshots; to show that one is whole, create a VM from it"
 	case (v.HasUnlistedDisk || !s.hosts.Get(v.Host).TakesNotes()) && s.hasTooFewNoters():
 		return nil, "its new disk could not boot while most hosts are down; the operator can bring them back, or declare them off"
