@@ -33,5 +33,11 @@ func Runs(want *vm.Assignment, listed []vm.Status, leased bool) (runs []vm.Run) 
 		}
 		runs = append(runs, run)
 	}
+	// A live move can end with no controller, and the guest then runs here before it is assigned.
+	for _, s := range listed {
+		if disk := want.Disk(id.Disk(s.Instance.Serial)); disk.Arrives() && want.Spec(s.ID) == nil && !s.Signs.Has(vm.Arriving) {
+			runs = append(runs, vm.Run{Tenant: disk.Tenant, VM: s.ID, Size: size(s, disk.Source.Guest.Size), DiskMiB: disk.SizeMiB})
+		}
+	}
 	return runs
 }

@@ -25,3 +25,28 @@ func TestOnlyAGuestThatRunsOnALeaseIsBilled(t *testing.T) {
 		}
 	}
 }
+
+// With no controller, the log still has the guest on its source.
+func TestAGuestThatHasArrivedIsBilledBeforeTheLogKnows(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit edit
+		cpus uint32
+	}{
+		"it runs here":             {reboot, 1},
+		"it waits for its source":  {func(s *scene) { s.seen.VMs[0].Mark(vm.Arriving) }, 0},
+		"another is in its place":  {func(s *scene) { s.seen.VMs[0].Instance.Serial++ }, 0},
+		"the move has been undone": {func(s *scene) { s.want.Disks = nil }, 0},
+	} {
+		s := newScene()
+		s.want.Disks[0].State, s.want.Disks[0].Source = vm.DiskStaged, &vm.Source{Disk: 9, Guest: vm.Arrival{Addr: 1}}
+		c.edit(s)
+		unwanted(s)
+		var cpus uint32
+		for _, run := range Runs(&s.want, s.seen.VMs, true) {
+			cpus += run.Size.CPUs
+		}
+		if cpus != c.cpus {
+			t.Errorf("%s: it is billed for %d CPUs", name, cpus)
+		}
+	}
+}
