@@ -19,6 +19,8 @@ import (
 const (
 	// A read of fewer datagrams than trickle, within a nap of the last, is followed by one. More might fill a small socket meanwhile.
 	trickle, nap = 32, timing.Step / 4
+	// sourceLife is how soon a controller notices that its address has come to its machine, or left it.
+	sourceLife = time.Second
 	// socketBuffer holds an acknowledgement from each of thousands of hosts. The kernel may give less, and chases make up for that.
 	socketBuffer = 8 << 20
 )
@@ -85,17 +87,31 @@ func (c *controller) laneLoop(ctx context.Context, conn *net.UDPConn, lane int) 
 
 type poster struct {
 	outlet   *outlet.Outlet
-	source   []byte
+	source   source
 	messages []ipv4.Message
 }
 
 func (c *controller) newPoster(socket *outlet.Outlet) poster {
-	return poster{outlet: socket, source: c.source()}
+	return poster{outlet: socket, source: source{find: c.findSource}}
 }
 
-// source is the control message that has a wildcard socket send from the controller's own address, since hosts answer to a datagram's source.
+// source keeps what findSource has lately found. A routing or failover daemon may add the address after the controller has started.
+type source struct {
+	find    func() []byte
+	message []byte
+	found   time.Time
+}
+
+func (s *source) get() []byte {
+	if time.Since(s.found) >= sourceLife {
+		s.message, s.found = s.find(), time.Now()
+	}
+	return s.message
+}
+
+// findSource returns the control message that has a wildcard socket send from the controller's own address, since hosts answer to a datagram's source.
 // It is nil for any other socket, and for an address that a router translates.
-func (c *controller) source() []byte {
+func (c *controller) findSource() []byte {
 	own, err := netip.ParseAddrPort(c.Node.Advertise.Hosts)
 	if err != nil || !c.Node.Listen.IsWildcard() {
 		return nil
@@ -111,12 +127,13 @@ func (c *controller) source() []byte {
 
 func (p *poster) post(datagrams []replica.Datagram) {
 	for len(p.messages) < len(datagrams) {
-		p.messages = append(p.messages, ipv4.Message{Buffers: make([][]byte, 1), OOB: p.source, Addr: &net.UDPAddr{IP: make(net.IP, net.IPv4len)}})
+		p.messages = append(p.messages, ipv4.Message{Buffers: make([][]byte, 1), Addr: &net.UDPAddr{IP: make(net.IP, net.IPv4len)}})
 	}
+	source := p.source.get()
 	for i, d := range datagrams {
 		to, ip := p.messages[i].Addr.(*net.UDPAddr), d.Addr.Addr.IP().As4()
 		copy(to.IP, ip[:])
-		to.Port, p.messages[i].Buffers[0] = int(d.Addr.Port), d.Data
+		to.Port, p.messages[i].Buffers[0], p.messages[i].OOB = int(d.Addr.Port), d.Data, source
 	}
 	p.outlet.Post(p.messages[:len(datagrams)])
 }

@@ -14,13 +14,13 @@ import (
 //
 // A restore empties the panel, so one that is only a trial summons no host of the real cluster.
 func (c *controller) summonWitnesses(ctx context.Context, conn *net.UDPConn) {
-	source := c.source()
+	source := source{find: c.findSource}
 	for pause.For(ctx, timing.Renew) == nil {
 		if c.leadership.Load().leader != c.Node.ID {
 			continue
 		}
 		for _, seat := range c.replica.State().Ledger().Panel().Seats {
-			_, _, _ = conn.WriteMsgUDPAddrPort([]byte{byte(wire.KindSummons)}, source, seat.Addr.IP()) // else next time
+			_, _, _ = conn.WriteMsgUDPAddrPort([]byte{byte(wire.KindSummons)}, source.get(), seat.Addr.IP()) // else next time
 		}
 	}
 }
