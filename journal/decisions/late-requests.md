@@ -7,4 +7,5 @@ A client that still waits sends the request again with the new date, and its use
 
 Other edits are left alone, since many clients that label one VM would keep outdating each other. A request with no `Palisade-Version` has no date, and needs `If-Match`.
 
-A target that is edited again within every round trip holds such a request off until its client's time is up. An operator can suspend its tenant first.
+At first every later edit counted, so a target that was edited within every round trip could not be deleted. Now edits of a VM or a tenant count only against a date that is over 5 s old by the log's clock, and its creation counts against any. A late request can thus destroy at most what was done within 5 s of its date.
+To count only the creation would have let a deletion land hours late on a VM that had been put back to work. To let a key's second attempt pass would have left that attempt unguarded.

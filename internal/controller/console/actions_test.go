@@ -227,6 +227,15 @@ func TestAWriteActsOnce(t *testing.T) {
 	b.seeCount("#activity li", 0)
 	want(t, "reboots after lost answers, a repeat and a reload", reboots(), 2)
 
+	// A refusal that names a field says that no attempt with that date was applied, so the write gets another.
+	evaluate[bool](b, `{
+		const real = fetch, answers = [() => Promise.reject(), () => Response.json({code: "outdated", field: "vm"}, {status: 428})];
+		!!(window.fetch = async (url, options) => options.method === "GET" || !answers.length ? real(url, options) : answers.shift()())
+	}`)
+	b.click("Reboot")
+	b.finish("Reboot", "Enforced")
+	want(t, "reboots after an attempt that was overtaken", reboots(), 3)
+
 	// The controllers are made to say that they have forgotten a key in doubt. It must not be sent with a new date.
 	evaluate[bool](b, `{
 		const real = fetch;

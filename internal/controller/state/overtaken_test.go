@@ -1,7 +1,9 @@
 package state
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/apply"
 	"github.com/palisade-cloud/palisade/internal/controller/state/change"
@@ -79,4 +81,43 @@ func TestALateRequestSparesALaterSnapshotTenantAndRepository(t *testing.T) {
 	f.overtaken(apply.Command{IdempotencyKey: "c", SentAfter: date, DeleteTenant: &apply.DeleteTenant{Tenant: f.newTenant("later")}})
 	f.must(apply.Command{SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/new"}}})
 	f.overtaken(apply.Command{IdempotencyKey: "b", SentAfter: date, SetRepository: &apply.SetRepository{Location: vm.Location{Address: "/old"}, Accept: true}})
+}
+
+// An operator can delete a VM or a tenant that is edited again within every round trip.
+func TestNoStreamOfEditsHoldsOffADeletion(t *testing.T) {
+	deletions := map[string]func(*fixture) apply.Command{
+		"vm": func(f *fixture) apply.Command { return f.edits(deleteVM("db")) },
+		"tenant": func(f *fixture) apply.Command {
+			return apply.Command{DeleteTenant: &apply.DeleteTenant{Tenant: f.tenant}}
+		},
+	}
+	for name, deletion := range deletions {
+		t.Run(name, func(t *testing.T) {
+			f := guestFixture(t)
+			f.runGuest("db")
+			attempt := func(takes time.Duration) apply.Command {
+				c := deletion(f)
+				c.IdempotencyKey, c.SentAfter = "k", new(f.Ledger().Version())
+				f.now = f.now.Add(takes)
+				group := fmt.Sprint("g", f.now)
+				f.change(change.Edit{CreateGroup: &change.CreateGroup{Name: group}}, change.Edit{RebootVM: &model.VMRef{Name: "db"}})
+				return c
+			}
+			f.overtaken(attempt(0))
+			f.overtaken(attempt(6 * time.Second)) // Its client may have gone.
+			f.must(attempt(2 * time.Second))
+		})
+	}
+}
+
+func TestEvenAPromptRequestSparesALaterVMOrTenantOfTheName(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	first, late := f.edits(deleteVM("db")), f.edits(deleteVM("db"))
+	first.IdempotencyKey = "first"
+	late.IdempotencyKey, late.SentAfter = "late", new(f.must(first).Version)
+	f.clear(f.tenant)
+	f.runGuest("db")
+	f.overtaken(late)
+	f.overtaken(apply.Command{IdempotencyKey: "k", SentAfter: late.SentAfter, DeleteTenant: &apply.DeleteTenant{Tenant: f.newTenant("later")}})
 }

@@ -77,7 +77,8 @@ async function attempt(write) {
   } catch ({ code, status, field, message, change }) {
     const problem = { code, field, message };
     if (change) return { stage: "rolling", change, problem: undefined };
-    if (code === "outdated" && inDoubt) return { stage: "unknown" };
+    // With a field, it says that no attempt with this date has been applied.
+    if (code === "outdated" && inDoubt && !field) return { stage: "unknown" };
     if (code === "outdated") return { date: recentVersion() };
     // An overloaded controller, or one that refuses the token, says nothing of an earlier attempt.
     const noAnswer = !code || status >= 500 || (inDoubt && ["overloaded", "unauthorized", "token_suspended"].includes(code));

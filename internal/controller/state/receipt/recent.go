@@ -34,7 +34,7 @@ type KeyDate struct {
 	At      model.Time
 }
 
-// Date notes the time of the key that is about to be pushed.
+// Date notes the time of the key that is about to be pushed, or of a refusal that leaves its key open.
 func (r *recentKeys) Date(v id.Version, now model.Time) {
 	if n := len(r.Dates); n == 0 || now >= r.Dates[n-1].At+KeyDateEvery {
 		r.Dates = append(r.Dates, KeyDate{Version: v, At: now})
@@ -44,6 +44,15 @@ func (r *recentKeys) Date(v id.Version, now model.Time) {
 	for r.Dates[0].At+KeyDateEvery+KeyLife <= now {
 		r.Dates = r.Dates[1:]
 	}
+}
+
+// Earliest returns a time before which a version did not exist, if one is known.
+func (r *recentKeys) Earliest(v id.Version) (at model.Time, known bool) {
+	after := sort.Search(len(r.Dates), func(i int) bool { return r.Dates[i].Version > v })
+	if after == 0 {
+		return 0, false
+	}
+	return r.Dates[after-1].At, true
 }
 
 func (r *recentKeys) push(e PackedEntry) {
