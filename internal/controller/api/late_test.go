@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
 )
 
@@ -47,4 +48,12 @@ func TestAnImportEndsOnceItsFrozenHostIsDown(t *testing.T) {
 			refusal(t, err, client.CodeHostUnreachable)
 		})
 	}
+}
+
+func TestKnownANewLabelRefusesAnImportThatIsOnItsWay(t *testing.T) {
+	c, acme, _ := withStoppedGuest(t)
+	seen := must(acme.VM(t.Context(), "db")).ETag
+	must(acme.Change(t.Context(), []client.Edit{{UpdateVM: &client.UpdateVM{VM: "db", VMPatch: client.VMPatch{SetLabels: map[string]string{"team": "ops"}}}}}))
+	got := send(t, c, acme.Token.Secret, "PUT /v1/tenants/self/vms/db/disk", "disk", "Palisade-Seen", seen)
+	known.Issue(t, strings.Contains(got.err.Message, "since the import was sent"))
 }

@@ -8,4 +8,4 @@ edits:
     old: |
       attached[w.Floating] > followed[a.Tenant];
     new: |
-      false;
+      attached[w.Floating] > id.Forever-1;
