@@ -12,6 +12,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [Block lists were read by guessing](api/block-lists-misread.md)
 - [Plain lists of blocks were refused, and some columns were ignored](api/block-lists-refused-or-overread.md)
 - [One block in an unusual order became two wide ones](api/block-words-split.md)
+- [A tenant's edits held off the deletion of its VM, and of itself](api/busy-target-was-never-deleted.md)
 - [Reads, merges and checks outside the log](api/checks-outside-the-log.md)
 - [A command fails though its retry learns that it took effect](api/cli-fails-on-already-applied.md)
 - [The Go client missed two ways for a write to be in doubt](api/client-missed-two-doubts.md)
@@ -47,6 +48,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A group's token could not apply its own export](api/limited-token-could-not-apply.md)
 - [A token that was limited to tasks read the past, and listed disks](api/limited-token-read-past-and-disks.md)
 - [A list was confirmed before a grant that it kept](api/list-confirmed-before-its-grant.md)
+- [The stricter reader of lists refused published files, and panicked on a row](api/list-reader-refused-published-files.md)
 - [The list reader allowed denied networks, and skipped what it could not read](api/list-reader-skipped-and-allowed.md)
 - [Lists dropped or repeated a renamed VM or group](api/list-skips-renamed.md)
 - [A membership's routes ignored the group's etag](api/member-if-match.md)
@@ -109,6 +111,7 @@ A page is marked as superseded if the design that it describes has since been re
 ## clock
 
 - [A restore went by one machine's clock](clock/restore-went-by-one-clock.md)
+- [A TTL deleted its VM while no write could commit](clock/stalled-disks-deleted-ttl-vm.md)
 - [A TTL deleted a VM whose owner could not extend it](clock/ttl-deleted-vm-that-owner-could-not-extend.md)
 
 ## console
@@ -175,6 +178,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A repository's folder that hung trapped the agent, and kept guests off](disks/hung-repository-trapped-agent.md)
 - [An agent could not be restarted while its store hung](disks/hung-store-trapped-agent.md)
 - [A redirect's URL reached a tenant, and unused images stayed](disks/image-url-and-pruning.md)
+- [An agent's end could fail an import that was uploaded whole](disks/killed-agent-failed-an-import.md)
 - [Mounting `qemu/` late buried the guests that were made meanwhile](disks/late-mount-buries-new-guests.md) (superseded)
 - [After a late mount, a delete left the disk for ever](disks/late-mount-leaked-disk.md) (superseded)
 - [A bucket could store a tenant's data after it was reported deleted](disks/late-write-kept-deleted-data.md)
@@ -220,10 +224,13 @@ A page is marked as superseded if the design that it describes has since been re
 - [A restore booted an old disk if the later one's host was absent](disks/restore-missed-disk-on-absent-host.md) (partly superseded)
 - [A restore missed a later disk that was never attached](disks/restore-missed-unattached-disk.md)
 - [After a restore, the operator was told to import a stale disk](disks/restore-named-stale-successor.md)
+- [After a restore, a recovery refused snapshots that were whole](disks/restore-refused-whole-snapshots.md)
 - [Looking for the last good snapshot deleted the others](disks/restores-pruned-older-snapshots.md)
 - [Pausing a schedule deleted all but 24 of its snapshots](disks/resumed-schedule-pruned-earlier.md)
 - [What a reading of the code of moves and stores found](disks/review-of-moves.md)
 - [Hosts held the bucket's key](disks/revoked-host-kept-bucket-key.md)
+- [A salvage gave zeros for sound blocks](disks/salvage-zeroed-sound-blocks.md)
+- [A dead target or a wrong time of day still stopped a schedule](disks/schedule-awaited-dead-target.md)
 - [A busy neighbour, a drain or a stopped clock stopped a schedule](disks/schedule-waited-without-bound.md)
 - [A new snapshot was ready though it shared a rotten object](disks/snapshot-shared-rot.md)
 - [A snapshot did not wait for a restore's census](disks/snapshot-skips-census.md)
@@ -282,6 +289,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [Repairs and restarts waited for NAT sweeps and VMs' work](filter/repair-waited-for-vm-work.md)
 - [An agent's restart opened an address that its host had just lost](filter/restart-forgot-a-lost-address.md)
 - [A returning host closed its former address for a minute](filter/returning-host-closes-former-address.md)
+- [The shield kept far controllers apart for good](filter/shield-kept-far-controllers-apart.md)
 - [A router's short quote hid the path's MTU between floating addresses](filter/short-quote-of-a-wrapper.md)
 - [One VM's sweep of its host's network cost other tenants their packets](filter/sweep-filled-neighbour-table.md)
 - [A verdict's cost grew with the window](filter/verdict-cost.md)
@@ -415,6 +423,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A slow snapshot was never the last](link/snapshot-never-the-last.md) (superseded)
 - [A neighbour's reboot darkened a host that must fetch](link/user-data-darkened-host.md)
 - [A controller that listened everywhere answered from another address](link/wildcard-controller-answered-from-elsewhere.md)
+- [A controller that listened everywhere missed an address that came after its start](link/wildcard-controller-missed-late-address.md)
 
 ## log
 
@@ -640,6 +649,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [Each set of blocks waited out an outage in turn](terraform/blocks-waited-out-outage-in-turn.md)
 - [An interrupted change of owner left blocks that no state had](terraform/changed-owner-stranded-blocks.md)
 - [A corrected date locked a state, and left a removed address attached](terraform/date-served-as-identity.md)
+- [`if_taken` and `since` matched nothing after the date was set back](terraform/date-set-back-matched-nothing.md)
 - [Terraform said nothing of a guest that had ignored its resize](terraform/ignored-resize-unmentioned.md)
 - [A new interval set back the number of snapshots kept](terraform/interval-reset-keep.md)
 - [A plan that could leak only warned](terraform/leaking-plan-only-warned.md)
@@ -698,6 +708,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A successful Terraform apply wiped groups' rules](terraform/terraform-wiped-rules.md) (superseded)
 - [A block was not handed to a resource that had it only for a time](terraform/timed-copy-hid-heir.md)
 - [A block's timed twin hid that its permanent line had gone](terraform/timed-twin-hid-drift.md)
+- [A `tofu test` failed for steps of its earlier plans](terraform/tofu-test-mixed-its-plans.md)
 - [A limit that an interrupted update had added stayed](terraform/unanswered-limit-stayed.md)
 - [A VM's update failed as a policy deleted the group that it was leaving](terraform/vm-left-a-deleted-group.md)
 
@@ -783,6 +794,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A guest that ignored a resize was billed for its new size](usage/ignored-resize-was-billed.md)
 - [`--to 'Jan 9'` left that day out](usage/last-day-left-out.md)
 - [A host that came back with an old folder lost bytes, and nothing said so](usage/lost-file-left-bytes-unmarked.md)
+- [A guest that moved as an outage began lost its hours](usage/moved-guest-lost-hours.md)
 - [An outage of the controllers lost its hours](usage/outage-lost-hours.md)
 - [A power cut loses the bytes since the last save](usage/power-cut-loses-last-bytes.md)
 - [`controller remove` took the only sound copy of some usage](usage/removal-took-last-sound-copy.md)
