@@ -6,7 +6,7 @@
 
 | option | outcome |
 | --- | --- |
-| Mend each reader | Tried by the tester who found the bugs. With a test added to `originFor`, random changes still found a wrong origin. |
+| Mend each reader | Tried in the review that found the bugs. With a test added to `originFor`, random changes still found a wrong origin. |
 | Place a VM in the edit that moves it | Not tried. Placement needs the whole change, so that a deletion can make room. |
 | Refuse an edit that judges a VM's host, disk or report once an earlier edit has changed its power, place or disk | Chosen. It is one function, `checkAsStored`. |
 

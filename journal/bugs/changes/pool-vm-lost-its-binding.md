@@ -1,6 +1,6 @@
 # A new VM lost its binding to a deleted one with the same address
 
-Found by a model tester of ranges, on the real programs.
+Found by a test of ranges, on the real programs.
 
 **How it showed.** One change created VMs, deleted the last VM of a range that lay over a pool, and removed the range. The new VM that drew the old one's address never ran.
 

@@ -1,6 +1,6 @@
 # A recovery and a reset in one change panicked every controller
 
-Found by a model tester of compound changes, on the real programs.
+Found by a test of compound changes, on the real programs.
 
 **How it showed.** A tenant sent `recover_vm` and `reset_disk` for a clone that had powered itself off on a dead host. All controllers panicked, and again at each start.
 

@@ -1,6 +1,6 @@
 # Repeated edits of one large object stalled the controllers
 
-Found by a model tester of the limits, on the real programs. `BenchmarkRepeatedEdits` found the last two rows.
+Found by a test of the limits, on the real programs. `BenchmarkRepeatedEdits` found the last two rows.
 
 | change of 5,000 edits | cause | before | after |
 | --- | --- | --- | --- |

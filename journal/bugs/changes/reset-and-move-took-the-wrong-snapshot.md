@@ -1,6 +1,6 @@
 # A reset with a move made a clone's disk of the wrong snapshot
 
-Found by a model tester of compound changes, on the real programs.
+Found by a test of compound changes, on the real programs.
 
 **How it showed.** A clone that had been restored from another snapshot was moved without its disk and reset, in one change. It booted with the data that was to be erased. If that snapshot had been deleted, each controller that its host asked for orders panicked.
 

@@ -1,6 +1,6 @@
 # A resize within a move made a host's use drift
 
-Found by a model tester of the log, on the real programs.
+Found by a test of the log, on the real programs.
 
 **How it showed.** One change called a move off, resized the VM and began the move again. The target was charged the old size and later credited the new. A controller that loaded its state counted rightly, so the next placement differed and halted it.
 

@@ -1,6 +1,6 @@
 # A forced unrescue called off a reboot
 
-Found by a model tester of compound changes, on the real programs. `TestEveryShortChangeOfAGuest` then showed the same for two separate changes, if the host had yet to report on the reboot.
+Found by a test of compound changes, on the real programs. `TestEveryShortChangeOfAGuest` then showed the same for two separate changes, if the host had yet to report on the reboot.
 
 **How it showed.** The reboot was confirmed, and the same guest ran on.
 

@@ -1,6 +1,6 @@
 # A TTL deleted a VM whose owner could not extend it
 
-Found by model testers of release 0.6.0, on the real programs, in three forms: after an outage of the controllers, after a stopped clock, and after a suspension that an operator's quarantine outlasted.
+Found by tests of release 0.6.0, on the real programs, in three forms: after an outage of the controllers, after a stopped clock, and after a suspension that an operator's quarantine outlasted.
 
 **How it showed.** The VM and its disk were deleted the moment that the cluster served again, or that the quarantine was lifted.
 

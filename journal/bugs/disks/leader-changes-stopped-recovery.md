@@ -1,6 +1,6 @@
 # No VM recovered by itself while the leader changed every 20 s
 
-Admitted by the manual of release 0.6.0, and shown by a model tester on the real programs.
+Admitted by the manual of release 0.6.0, and shown by a test on the real programs.
 
 **How it showed.** A VM was still on its dead host two minutes after its recovery was due.
 

@@ -1,6 +1,6 @@
 # After the repository was mended, a recovery booted the oldest snapshot
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** One shared chunk was missing, and the recovery stepped back through the whole series. The chunk was put back, and the VM booted from the oldest.
 

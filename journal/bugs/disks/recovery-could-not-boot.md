@@ -1,6 +1,6 @@
 # A recovery gave a disk up for one that could not boot
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** With two of five hosts off on purpose, a VM was recovered, waited for its note until its old host returned, and had lost its writes. After `set --accept` of an empty folder, another was recovered from a snapshot that was gone.
 

@@ -1,6 +1,6 @@
 # A recovery booted the own disk of a VM in rescue
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** After `host drain --from-snapshots`, the VM ran its own system, which may have been half repaired or compromised.
 

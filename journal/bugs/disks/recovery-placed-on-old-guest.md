@@ -1,6 +1,6 @@
 # A recovery chose the one host where its VM could not start
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** A guest that ignored its button ran on, on its kept disk. The next recovery chose that host, and failed.
 

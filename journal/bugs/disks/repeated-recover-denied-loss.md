@@ -1,6 +1,6 @@
 # A repeated `vm recover` said that a rolled-back VM still had its disk
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** The recovery had gone back past a damaged snapshot, and no command printed the time that it reached.
 

@@ -1,6 +1,6 @@
 # After a restore, a VM in rescue booted its own disk
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** The backup lacked the rescue. After a power cut of the host, the VM's own disk booted with no command from anybody.
 

@@ -1,6 +1,6 @@
 # After a restore, a recovery gave a disk up for a snapshot that had been pruned
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** A snapshot that was pruned after the backup was listed as ready. A drain chose it, and left the VM failed.
 

@@ -1,6 +1,6 @@
 # Looking for the last good snapshot deleted the others
 
-Found by a model tester of release 0.6.0, on the real programs. A review found that a longer interval did the same, and that a quarantine held no pruning.
+Found by a test of release 0.6.0, on the real programs. A review found that a longer interval did the same, and that a quarantine held no pruning.
 
 **How it showed.** Each `vm restore` was followed by a scheduled snapshot, which pushed the oldest out. Two tries deleted the two that were still to be tried.
 

@@ -1,6 +1,6 @@
 # Pausing a schedule deleted all but 24 of its snapshots
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** After `--snapshot-every off` and `--snapshot-every 1h`, seven of 30 snapshots were deleted.
 

@@ -1,6 +1,6 @@
 # A busy neighbour, a drain or a stopped clock stopped a schedule
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** A VM with an interval of a minute got no snapshot for 130 s, and a recovery then lost all of that.
 

@@ -1,6 +1,6 @@
 # A busy bucket made a later recovery pass over the newest snapshot
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** A trial restore met a minute of 503s. A later recovery took the snapshot before, though the newest was whole.
 

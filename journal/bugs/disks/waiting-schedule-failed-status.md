@@ -1,6 +1,6 @@
 # A tenant could leave `status` failing for good
 
-Found by a model tester of release 0.6.0, on the real programs.
+Found by a test of release 0.6.0, on the real programs.
 
 **How it showed.** After `disk reset` during a scheduled snapshot of a stopped VM, `status` failed with no fault of any host.
 

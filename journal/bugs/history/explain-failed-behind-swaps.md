@@ -1,6 +1,6 @@
 # `explain --at` failed for good behind many swaps of a list
 
-Found by a model tester of the limits, on the real programs.
+Found by a test of the limits, on the real programs.
 
 **How it showed.** After 1,100 swaps of a list of 50,000 entries, every question about an earlier version ran out of its 2 s.
 

@@ -1,6 +1,6 @@
 # Salvage called another history committed
 
-Found by a model tester of the controllers' core, on the real programs.
+Found by a test of the controllers' core, on the real programs.
 
 **How it showed.** A controller halted because its replay placed a VM on another host. `salvage` made the same replay and doubted nothing, so the restore parted the VM from its disk. On a command that panicked, `salvage` panicked too.
 

@@ -1,6 +1,6 @@
 # One agent that restarted early made every controller panic
 
-Found by a model tester of 0.6.0's upgrade, on the real programs.
+Found by a test of 0.6.0's upgrade, on the real programs.
 
 **How it showed.** With one new agent running, all three controllers panicked on a nil map at each start, and the upgrade never ended.
 

@@ -1,6 +1,6 @@
 # A folder on which 0.6.0 panics or halts had no way on
 
-Found by model testers of changes with several edits, on the real programs. The edits' own bugs have their own files.
+Found by tests of changes with several edits, on the real programs. The edits' own bugs have their own files.
 
 **How it showed.** A committed command panicked at every start. Or a replay failed the log's check, since `Host.Used` had drifted. Or a disk named a deleted snapshot, and its host's orders panicked. Only an older backup helped.
 

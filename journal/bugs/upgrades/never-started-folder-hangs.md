@@ -1,6 +1,6 @@
 # A folder that had never run could not be upgraded
 
-Found by a model tester of 0.6.0's upgrade, on the real programs.
+Found by a test of 0.6.0's upgrade, on the real programs.
 
 **How it showed.** After `init` by the old release and a first start by the new, every request got 503 for good.
 

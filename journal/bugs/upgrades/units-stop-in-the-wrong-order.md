@@ -1,6 +1,6 @@
 # A shutdown returned no lease, and a removal left guests to lose their power
 
-Found by a model tester on Debian with real systemd.
+Found by a test on Debian with real systemd.
 
 **How it showed.** On a machine that was controller and host, the controller stopped first, and the agent waited 8 s in vain. After `apt remove` the guests ran on, with no program left to shut them down with their host.
 

@@ -1,6 +1,6 @@
 # The way back left stores read-only
 
-Found by a model tester of 0.6.0's upgrade, on the real programs.
+Found by a test of 0.6.0's upgrade, on the real programs.
 
 **How it showed.** After the manual's restore with 0.5.0, no guest could start, and the old agent could not look after those that ran.
 
