@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 )
@@ -33,7 +34,7 @@ type filler struct {
 
 // samples are of the types whose fields must agree with each other.
 var samples = []any{
-	time.Unix(1e9, 0).UTC(), netip.MustParseAddr("192.0.2.1"), netip.MustParseAddrPort("192.0.2.1:2"), netip.MustParsePrefix("192.0.2.0/24"), json.RawMessage("1"),
+	time.Unix(1e9, 0).UTC(), netip.MustParseAddr("192.0.2.1"), netip.MustParseAddrPort("192.0.2.1:2"), netip.MustParsePrefix("192.0.2.0/24"), json.RawMessage("1"), jsontext.Value("1"),
 }
 
 func (f *filler) fill(v reflect.Value) {
