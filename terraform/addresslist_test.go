@@ -153,7 +153,7 @@ func TestALeakByAListIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 		}
 		d.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 		for n := 1; n <= 4; n++ {
-			found, can := findLeak(tenant.picture(), steps[:n], asNew), tenant.canLeak(steps[:n])
+			found, can := findLeak(tenant.picture(), steps[:n]), tenant.canLeak(steps[:n])
 			if (found != nil) != can {
 				t.Fatalf("seed %d: after %d steps the search finds %+v", seed, n, found)
 			}

@@ -57,7 +57,7 @@ func TestALeakByANameIsFound(t *testing.T) {
 		}
 		steps = append(steps, step{VM: &stepVM{ID: "a", Name: "a", Groups: d.toyGroups()}})
 		want := tenant.canLeak(steps)
-		if found := findLeak(tenant.picture(), steps, asNew); (found != nil) != want {
+		if found := findLeak(tenant.picture(), steps); (found != nil) != want {
 			t.Fatalf("seed %d: the plan can leak: %v, and the search finds %+v", seed, want, found)
 		}
 		if want {

@@ -95,7 +95,10 @@ func (g *group) creation() []client.Edit {
 
 // create waits for no host. An empty group alters no verdict, and a failed wait would taint it.
 func (g *group) create(ctx context.Context, c *call) error {
-	g.drawName()
+	if g.Name.IsUnknown() {
+		g.drawName()
+		c.newObjects.noteMade(g.Name.ValueString())
+	}
 	change, standIn, err := c.commitCreation(ctx, g.creation())
 	switch {
 	case err == nil:

@@ -24,8 +24,8 @@ type leak struct {
 }
 
 // findLeakAt looks at the flows that one of the steps bears on.
-func findLeakAt(start *tenantPicture, steps []step, at int, r reading) *leak {
-	t := newTimeline(start, steps, r)
+func findLeakAt(start *tenantPicture, steps []step, at int) *leak {
+	t := newTimeline(start, steps)
 	ends := append(t.distinctVMs(at), nil) // the outside
 	touched := map[*endpoint]bool{}
 	for _, e := range ends {
@@ -59,8 +59,8 @@ func (t *timeline) touches(step int, e *endpoint) bool {
 func (t *timeline) rulesOf(e *endpoint) iter.Seq2[condition, held[peerRule]] {
 	return func(yield func(condition, held[peerRule]) bool) {
 		for _, member := range e.groups {
-			groups := []client.GroupID{member.key, unknownGroup}
-			if member.key == unknownGroup {
+			groups := []client.GroupID{member.key, newGroup, anyGroup}
+			if isUnknown(member.key) {
 				groups = slices.Sorted(maps.Keys(t.rules))
 			}
 			for _, g := range groups {
@@ -183,9 +183,6 @@ func (t *timeline) ways(self *endpoint, d policy.Direction, peer *endpoint) (all
 	for member, r := range t.rulesOf(self) {
 		f, sure, possible := t.matched(r.key.Rule, peer)
 		f[3].hi, member = apiName-1, member.about(self)
-		if r.mayLast && t.reading == asNew && peer != nil && peer.isNew && !self.isNew {
-			r.condition = condition{}
-		}
 		switch {
 		case r.key.Direction != d:
 		case (r.key.list != "" || r.key.names != "") && peer != nil: // Neither holds a VM.

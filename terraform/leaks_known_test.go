@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
@@ -20,33 +19,6 @@ func rulesAfter(group, others string) string {
 	return strings.Replace(group, "rules =", "depends_on = ["+others+"]\n rules =", 1)
 }
 
-// In each, the apply ends before it has narrowed g's rule. A packet that both configurations deny then reaches a.
-func TestKnownAPlanThatLeaksThroughAnUnknownValueOnlyWarns(t *testing.T) {
-	narrowedTo := func(rule string) string { return stop + rulesAfter(groupWith("g", rule), "terraform_data.stop") }
-	for name, c := range map[string]struct {
-		before, after string
-		from          client.VMID
-	}{
-		"an old group whose id is known late": {
-			vmWith("a", noGroups) + vmWith("stranger", ""),
-			narrowedTo(fromOffice) + groupWith("h", "") + vmWith("a", "groups = distinct([palisade_group.g.id, palisade_group.h.id])") + vmWith("stranger", ""), "stranger",
-		},
-		"a new VM beside rules that are known late": {vmWith("a", joinsG), narrowedTo(fromNewBastion) + vmWith("a", joinsG) + vmWith("bastion", ""), "bastion"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorkspace(t)
-			w.apply(groupWith("g", fromWorld) + c.before)
-			w.write(c.after)
-			passes := !strings.Contains(w.planOrLeak(), leaks)
-			if passes {
-				w.fails("apply", c.after, unchecked, "local-exec")
-				w.reaches(c.from, "a", "udp/22", true)
-			}
-			known.Issue(t, passes)
-		})
-	}
-}
-
 // No order in which Terraform may apply one of these passes a flow that both its ends deny.
 func TestKnownAHarmlessPlanFails(t *testing.T) {
 	apart := groupWith("g", fromWorld) + groupWith("h", "") + vmWith("a", noGroups)
@@ -59,6 +31,12 @@ func TestKnownAHarmlessPlanFails(t *testing.T) {
 		},
 		"rules that are known late take nothing away": {
 			apart, groupWith("g", fromWorld+"\n"+fromNewBastion) + groupWith("h", "") + vmWith("a", joinsG) + vmWith("bastion", ""), "-refresh=true",
+		},
+		"a new VM can use a rule that is known late, and stays": {
+			apart + vmWith("b", joinsG), groupWith("g", fromWorld+"\n"+fromNewBastion) + groupWith("h", "") + vmWith("a", noGroups) + vmWith("b", joinsG) + vmWith("bastion", ""), "-refresh=true",
+		},
+		"a set that is known late has only a new group": {
+			apart, groupWith("g", fromOffice) + groupWith("h", "") + groupWith("k", "") + vmWith("a", "groups = distinct([palisade_group.k.id])"), "-refresh=true",
 		},
 		"the step that allows the flow depends on the others": {
 			apart, groupWith("g", "") + rulesAfter(groupWith("h", fromWorld), "palisade_rules.g, palisade_vm.a") + vmWith("a", joinsBoth), "-refresh=true",

@@ -32,8 +32,6 @@ type condition struct {
 	unsure bool
 	// ofLife says that it changes only because its VM is made or deleted.
 	ofLife bool
-	// mayLast marks a rule whose step has rules that are not known yet.
-	mayLast bool
 	// guess names what is unsure, if other conditions may rest on the same.
 	guess guess
 }
@@ -59,18 +57,10 @@ type held[K comparable] struct {
 	condition
 }
 
-// reading says what a group or a VM that is not known yet may turn out to be.
-type reading int
+// These stand for a group that is not known yet: one that the plan makes, and one that may also exist.
+const newGroup, anyGroup client.GroupID = "?", "??"
 
-const (
-	// asNew takes it for one that the plan makes, as it nearly always is. It also lets a new VM reach what a rule allows that may last:
-	// rules are mostly unknown because they name a new VM's address, and then no way of applying them comes before that VM.
-	asNew reading = iota
-	asAny
-)
-
-// unknownGroup stands for a group that is not known yet.
-const unknownGroup client.GroupID = "?"
+func isUnknown(g client.GroupID) bool { return g == newGroup || g == anyGroup }
 
 // anyPeer is that of a rule which is not known yet.
 const anyPeer client.GroupID = "*"
@@ -99,12 +89,11 @@ type endpoint struct {
 
 // timeline is a tenant throughout an apply.
 type timeline struct {
-	start   *tenantPicture
-	steps   []step
-	reading reading
-	ids     map[string]client.GroupID // by the names that the plan leaves them
-	rules   map[client.GroupID][]held[peerRule]
-	lists   map[string][]held[policy.Prefix]
+	start *tenantPicture
+	steps []step
+	ids   map[string]client.GroupID // by the names that the plan leaves them
+	rules map[client.GroupID][]held[peerRule]
+	lists map[string][]held[policy.Prefix]
 	// patterns are those of all rules, each before those beneath it.
 	patterns []domain.Pattern
 	vms      map[client.VMID]*endpoint
@@ -117,9 +106,9 @@ type timeline struct {
 	ranges []held[policy.Prefix]
 }
 
-func newTimeline(start *tenantPicture, steps []step, r reading) *timeline {
+func newTimeline(start *tenantPicture, steps []step) *timeline {
 	t := &timeline{
-		start: start, steps: latest(steps), reading: r, ids: map[string]client.GroupID{}, rules: map[client.GroupID][]held[peerRule]{},
+		start: start, steps: latest(steps), ids: map[string]client.GroupID{}, rules: map[client.GroupID][]held[peerRule]{},
 		vms: map[client.VMID]*endpoint{}, vmIDs: map[string]client.VMID{},
 	}
 	names := maps.Clone(start.nameOf)
@@ -153,7 +142,15 @@ func latest(steps []step) []step {
 
 // group resolves a reference. A group that has yet to be made goes by its name.
 func (t *timeline) group(ref client.GroupID) client.GroupID {
-	return cmp.Or(t.ids[fold.Text(ref)], client.GroupID(fold.Text(ref)), unknownGroup)
+	return cmp.Or(t.ids[fold.Text(ref)], client.GroupID(fold.Text(ref)), newGroup)
+}
+
+// groupIn is group for a reference of a step, which may be unknown.
+func (t *timeline) groupIn(s step, ref client.GroupID) client.GroupID {
+	if ref == "" && s.Unpinned {
+		return anyGroup
+	}
+	return t.group(ref)
 }
 
 func (t *timeline) vm(ref client.VMID) client.VMID {
@@ -162,7 +159,7 @@ func (t *timeline) vm(ref client.VMID) client.VMID {
 
 // mayBe reports whether two groups can be the same.
 func (t *timeline) mayBe(a, b client.GroupID) bool {
-	return a == b || (a == unknownGroup || b == unknownGroup) && (t.reading == asAny || t.start.nameOf[a]+t.start.nameOf[b] == "")
+	return a == b || a == anyGroup || b == anyGroup || (a == newGroup || b == newGroup) && t.start.nameOf[a]+t.start.nameOf[b] == ""
 }
 
 func (t *timeline) compile(r client.Rule) peerRule {
@@ -208,12 +205,12 @@ func (t *timeline) layRules() {
 	}
 	for i, s := range t.steps {
 		for _, ref := range s.Emptied {
-			until[t.group(ref)] = condition{phase: beforeStep, step: i, mayLast: s.Rules[ref].Partial}
+			until[t.group(ref)] = condition{phase: beforeStep, step: i}
 		}
 		for ref, rules := range s.Rules {
-			g := t.group(ref)
+			g := t.groupIn(s, ref)
 			for _, r := range rules.Known {
-				wanted[g] = append(wanted[g], held[peerRule]{t.compile(r), condition{phase: afterStep, step: i, unsure: g == unknownGroup}})
+				wanted[g] = append(wanted[g], held[peerRule]{t.compile(r), condition{phase: afterStep, step: i, unsure: isUnknown(g)}})
 			}
 			for _, d := range []policy.Direction{policy.Ingress, policy.Egress} {
 				if rules.Partial { // Its peer is no rule's, so it is new even to a group that allows everything now.
@@ -303,7 +300,7 @@ func (t *timeline) layMembers(stepOf map[client.VMID]int) {
 	}
 	for i, s := range t.steps {
 		for _, ref := range slices.Sorted(maps.Keys(s.Members)) {
-			policies = append(policies, policyStep{t.group(ref), s.Members[ref], i})
+			policies = append(policies, policyStep{t.groupIn(s, ref), s.Members[ref], i})
 		}
 		for _, ref := range s.Vacated {
 			policyEnds[t.group(ref)] = condition{phase: beforeStep, step: i}
@@ -323,11 +320,11 @@ func (t *timeline) layMembers(stepOf map[client.VMID]int) {
 		ofLife := e.isNew || e.deleted
 		if hasStep && !e.deleted {
 			for _, g := range t.steps[i].VM.Groups {
-				wanted = append(wanted, held[client.GroupID]{t.group(g), condition{phase: afterStep, step: i, unsure: g == "", ofLife: ofLife}})
+				wanted = append(wanted, held[client.GroupID]{t.groupIn(t.steps[i], g), condition{phase: afterStep, step: i, unsure: g == "", ofLife: ofLife}})
 			}
 		}
 		for _, p := range policies {
-			if _, listed := slices.BinarySearch(p.members.Known, v); listed || p.members.Partial && !e.deleted && (e.made || t.reading == asAny) {
+			if _, listed := slices.BinarySearch(p.members.Known, v); listed || p.members.Partial && !e.deleted && (e.made || t.steps[p.step].Unpinned) {
 				wanted = append(wanted, held[client.GroupID]{p.group, condition{phase: afterStep, step: p.step, unsure: !listed, guess: guess{group: p.group}}})
 			}
 		}
@@ -355,7 +352,7 @@ func (t *timeline) layFloating() {
 			switch {
 			case move.To != "" && v == to, move.ToUnknown && v == move.From && e.made:
 				wanted[v] = append(wanted[v], held[address]{condition: condition{phase: afterStep, step: i}})
-			case move.ToUnknown && t.reading == asAny && !e.deleted:
+			case move.ToUnknown && s.Unpinned && !e.deleted:
 				wanted[v] = append(wanted[v], held[address]{condition: condition{phase: afterStep, step: i, unsure: true}})
 			}
 		}

@@ -8,8 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const unchecked = "cannot be checked in full for leaks"
-
 // Each plan is one that is more than updates of known values.
 func TestAPlanFailsForEachKindOfLeak(t *testing.T) {
 	const (
@@ -68,8 +66,8 @@ func TestAPlanFailsForEachKindOfLeak(t *testing.T) {
 			policyWith("g = { rules = { "+world+" } }") + vmWith("a", "") + vmWith("db", "groups = [palisade_policy.p.group_ids.g]") + blocksOf("ingress udp/22"):                  leaks,
 		}},
 		"an old group that is known late": {groupWith("g", world) + db, "", map[string]string{
-			groupWith("g", office) + lateValue("palisade_group.g.id") + vmWith("db", "groups = [terraform_data.late.output]"):  unchecked,
-			groupWith("g", office) + bare("h") + vmWith("db", "groups = distinct([palisade_group.g.id, palisade_group.h.id])"): unchecked,
+			groupWith("g", office) + lateValue("palisade_group.g.id") + vmWith("db", "groups = [terraform_data.late.output]"):  leaks,
+			groupWith("g", office) + bare("h") + vmWith("db", "groups = distinct([palisade_group.g.id, palisade_group.h.id])"): leaks,
 			groupWith("g", world) + groupWith("h", office) + vmWith("db", inH):                                                 "",
 		}},
 		"a new member that has groups of its own": {db + policyWith(hearsWeb+"web = { members = [] }"), "", map[string]string{
@@ -77,19 +75,19 @@ func TestAPlanFailsForEachKindOfLeak(t *testing.T) {
 			db + vmWith("a", "") + policyWith(hearsWeb+"web = { members = [palisade_vm.a.id] }"):                              "",
 		}},
 		"an old member that is known late": {db + vmWith("a", "") + policyWith(hearsWeb+"web = { members = [] }"), "", map[string]string{
-			db + vmWith("a", noGroups) + lateValue("palisade_vm.a.id") + policyWith(hearsWeb+"web = { members = [terraform_data.late.output] }"): unchecked,
+			db + vmWith("a", noGroups) + lateValue("palisade_vm.a.id") + policyWith(hearsWeb+"web = { members = [terraform_data.late.output] }"): leaks,
 		}},
 		"a first apply with a list of blocks": {"", "", map[string]string{
 			db + policyWith("db = { members = [palisade_vm.db.id], rules = { "+world+" } }") + blocksOf("egress tcp/25"): "",
 			db + policyWith("db = { members = [palisade_vm.db.id], rules = { "+world+" } }") + blocksOf("192.0.2.1"):     leaks,
-			groupWith("g", world) + vmWith("a", inG) + blocksOf("egress tcp/25"):                                         unchecked,
+			groupWith("g", world) + vmWith("a", inG) + blocksOf("egress tcp/25"):                                         "",
 		}},
 		"a new member beside a list that changes": {listWith("office", "192.0.2.0/25") + policyWith("db = { members = [], rules = { "+fromList+" } }"), "", map[string]string{
 			db + listWith("office", "192.0.2.0/24") + policyWith("db = { members = [palisade_vm.db.id], rules = { "+fromList+" } }"): "",
 			db + listWith("office", "192.0.2.0/26") + policyWith("db = { members = [palisade_vm.db.id], rules = { "+fromList+" } }"): leaks,
 		}},
 		"rules that name a new VM's address": {groupWith("g", world) + vmWith("a", inG), "", map[string]string{
-			groupWith("g", world+"\n"+fromBastion) + vmWith("a", inG) + vmWith("bastion", ""):         unchecked,
+			groupWith("g", world+"\n"+fromBastion) + vmWith("a", inG) + vmWith("bastion", ""):         leaks,
 			groupWith("g", fromBastion) + vmWith("a", inG) + vmWith("bastion", "") + vmWith("b", inG): leaks,
 		}},
 		"a block of a new VM's network": {groupWith("g", calls+", "+hears), "", map[string]string{
@@ -125,7 +123,7 @@ func TestAPlanFailsForEachKindOfLeak(t *testing.T) {
 					if !refresh && c.taint == "" {
 						continue
 					}
-					if out := w.planOrLeak(fmt.Sprint("-refresh=", refresh)); !strings.Contains(out, want) || want == "" && (strings.Contains(out, leaks) || strings.Contains(out, unchecked)) {
+					if out := w.planOrLeak(fmt.Sprint("-refresh=", refresh)); !strings.Contains(out, want) || want == "" && strings.Contains(out, leaks) {
 						t.Errorf("for %s\nthe plan should say %q, and is:\n%s", config, want, out)
 					}
 				}

@@ -2,8 +2,6 @@ package main
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
@@ -21,6 +19,8 @@ type step struct {
 	Resource string `json:",omitempty"`
 	// By is the process that planned it.
 	By int
+	// Unpinned says that it has an unknown group or VM which may be one that exists. Any other is one that the plan makes.
+	Unpinned bool `json:",omitempty"`
 	// Emptied groups lose their rules, but for those that the Rules of any step give them.
 	Rules   map[client.GroupID]stepList[client.Rule] `json:",omitempty"`
 	Emptied []client.GroupID                         `json:",omitempty"`
@@ -34,14 +34,6 @@ type step struct {
 	Lists  map[string]stepList[policy.Prefix] `json:",omitempty"`
 	Blocks []stepBlocks                       `json:",omitempty"`
 	Range  *stepRange                         `json:",omitempty"`
-}
-
-// hasUnknownReference reports whether the readings of a step differ.
-func (s step) hasUnknownReference() bool {
-	_, ofUnknown := s.Rules[""]
-	return ofUnknown || s.VM != nil && slices.Contains(s.VM.Groups, "") || s.Floating != nil && s.Floating.ToUnknown ||
-		slices.ContainsFunc(slices.Collect(maps.Values(s.Rules)), func(rules stepList[client.Rule]) bool { return rules.Partial }) ||
-		slices.ContainsFunc(slices.Collect(maps.Values(s.Members)), func(members stepList[client.VMID]) bool { return members.Partial })
 }
 
 func (s step) isBeyondPolicies() bool { return s.Blocks != nil || s.Floating != nil || s.Range != nil }

@@ -133,8 +133,8 @@ variable "more" { default = 0 }` + groupWith("g", `"ingress udp/22 from ${var.fr
 }
 
 // findLeak judges the last step.
-func findLeak(start *tenantPicture, steps []step, r reading) *leak {
-	return findLeakAt(start, steps, len(steps)-1, r)
+func findLeak(start *tenantPicture, steps []step) *leak {
+	return findLeakAt(start, steps, len(steps)-1)
 }
 
 // toyTenant is small enough to try every subset of a plan's steps on every kind of packet.
@@ -286,7 +286,7 @@ func TestALeakIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 		}
 		d.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 		for n := 1; n <= 4; n++ {
-			found, can := findLeak(tenant.picture(), steps[:n], asNew), tenant.canLeak(steps[:n])
+			found, can := findLeak(tenant.picture(), steps[:n]), tenant.canLeak(steps[:n])
 			if (found != nil) != can {
 				t.Fatalf("seed %d: after %d steps the search finds %+v", seed, n, found)
 			}

@@ -47,7 +47,7 @@ func checkForLeak(ctx context.Context, c *call, steps []step) error {
 	return nil
 }
 
-// firstLeak judges the steps that are not yet cleared. It warns once of a leak that only the other reading has.
+// firstLeak judges the steps that are not yet cleared.
 func (l *planLog) firstLeak(ctx context.Context, c *call) (found *leak, err error) {
 	if len(l.steps) < 2 {
 		return nil, nil
@@ -59,16 +59,8 @@ func (l *planLog) firstLeak(ctx context.Context, c *call) (found *leak, err erro
 	}
 	var verdict planEntry
 	for verdict.Cleared = l.cleared; verdict.Cleared < len(l.steps); verdict.Cleared++ {
-		if found = findLeakAt(l.start, l.steps, verdict.Cleared, asNew); found != nil {
+		if found = findLeakAt(l.start, l.steps, verdict.Cleared); found != nil {
 			break
-		}
-		if l.warned || verdict.Warned || !slices.ContainsFunc(l.steps, step.hasUnknownReference) {
-			continue
-		}
-		if possible := findLeakAt(l.start, l.steps, verdict.Cleared, asAny); possible != nil {
-			verdict.Warned = true
-			c.warn("This plan cannot be checked in full for leaks", "It has a group, a VM or rules that are not known until the apply. "+
-				"If each such group or VM is one that this plan makes, and those rules take nothing away, nothing is amiss. Otherwise the following may be true.\n\n%s", l.describe(possible))
 		}
 	}
 	return found, l.write(verdict)
@@ -124,6 +116,9 @@ func (l *planLog) describe(found *leak) string {
 	}
 	if early.isBeyondPolicies() || late.isBeyondPolicies() {
 		advice = "A palisade_policy applies rules and members as one change, but has no blocks, ranges or addresses."
+	}
+	if slices.ContainsFunc(l.steps, func(s step) bool { return s.Unpinned }) {
+		advice += "\n\nThe plan has a group or a VM that is not known until the apply, and may be one that exists. Refer to a new group by its name, or first apply what gives that value, with -target."
 	}
 	return fmt.Sprintf("Terraform applies each resource as a change of its own. If it applies %[1]s before %[2]s, then %[3]s can pass in between, and goes on passing if the apply fails there.\n\n"+
 		"Apply %[2]s first, with -target, and then the rest. If that resource also grants something, or depends on the other, first apply a configuration that only takes access away. %[4]s\n\n"+

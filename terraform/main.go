@@ -89,6 +89,7 @@ type connection struct {
 	deletedSets         deletedSets
 	outgoingRules       outgoingRules
 	planLog             planLog
+	newObjects          newObjects
 	// policyMembers says, by a group's id, whether a policy has its members. Only refreshes use it.
 	policyMembers sync.Map
 	replacements  replacements
@@ -126,6 +127,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 		listNames:     newNamesOf(identity, "address list"),
 		outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
 		planLog:       planLog{runFolder: runFolderOf(identity, "plan")},
+		newObjects:    newObjectsOf(identity),
 		replacements:  replacements{runFolderOf(identity, "replacement")}, retirements: retirements{vmMarks{runFolderOf(identity, "retirement")}},
 	}
 	return made, made.readClock(ctx)

@@ -129,6 +129,12 @@ func (n newNames) has(ref string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// surelyHas says no if it cannot tell.
+func (n newNames) surelyHas(ref string) bool {
+	_, err := os.Stat(n.file(ref))
+	return err == nil
+}
+
 // vmMarks has an empty file for each of some VMs.
 type vmMarks struct{ runFolder }
 

@@ -42,16 +42,13 @@ type planned struct {
 	dropped int
 	// cleared counts the first steps, among whose flows no leak was found.
 	cleared int
-	// warned says that the user knows that the plan cannot be checked in full.
-	warned bool
 }
 
-// planEntry has one field set, or any of Cleared and Warned.
+// planEntry has one field set.
 type planEntry struct {
 	Claim   *claim   `json:",omitempty"`
 	Step    *step    `json:",omitempty"`
 	Cleared int      `json:",omitempty"`
-	Warned  bool     `json:",omitempty"`
 	Planner *planner `json:",omitempty"`
 	Applied bool     `json:",omitempty"`
 }
@@ -152,7 +149,7 @@ func (l *planLog) catchUp() error {
 		case e.Applied: // One run may go on to make another plan, as `tofu test` does.
 			l.planned, l.start = planned{}, nil
 		default:
-			l.cleared, l.warned = min(max(l.cleared, e.Cleared), len(l.steps)), l.warned || e.Warned
+			l.cleared = min(max(l.cleared, e.Cleared), len(l.steps))
 		}
 	}
 }

@@ -81,7 +81,7 @@ func TestALeakByARangeIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
 		}
 		d.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 		for n := 1; n <= 4; n++ {
-			found, can := findLeak(tenant.picture(), steps[:n], asNew), tenant.canLeak(steps[:n])
+			found, can := findLeak(tenant.picture(), steps[:n]), tenant.canLeak(steps[:n])
 			if (found != nil) != can {
 				t.Fatalf("seed %d: after %d steps the search finds %+v", seed, n, found)
 			}
@@ -107,7 +107,7 @@ func TestARuleForOneAddressOfARangeCanMeetANewVM(t *testing.T) {
 	for _, replaced := range []client.VMID{"", "b"} {
 		for asked, want := range map[string]bool{"10.0.0.5": true, "10.0.0.6": false, "0.0.0.0": replaced == ""} {
 			made := &stepVM{ID: replaced, Name: "new", Groups: []client.GroupID{"h"}, Made: true, Address: prefixesOf([]string{asked})[0].Addr}
-			if found := findLeak(tenant.picture(), []step{{VM: made}, {Emptied: []client.GroupID{"g"}}}, asNew); (found != nil) != want {
+			if found := findLeak(tenant.picture(), []step{{VM: made}, {Emptied: []client.GroupID{"g"}}}); (found != nil) != want {
 				t.Errorf("for a VM at %s in place of %q, the search finds %+v", asked, replaced, found)
 			}
 		}
@@ -117,11 +117,11 @@ func TestARuleForOneAddressOfARangeCanMeetANewVM(t *testing.T) {
 func TestARangeThatIsNotKnownYetMayHideAnyPrivateAddress(t *testing.T) {
 	opens := step{Rules: map[client.GroupID]stepList[client.Rule]{"g": {Known: []client.Rule{ruleOf("egress any to 172.20.0.0/24")}}}}
 	tenant := toyTenant{rules: map[client.GroupID][]client.Rule{"g": nil}, groups: map[client.VMID][]client.GroupID{"a": {"g"}}}
-	if findLeak(tenant.picture(), []step{opens, {Range: &stepRange{ToUnknown: true}}}, asNew) == nil {
+	if findLeak(tenant.picture(), []step{opens, {Range: &stepRange{ToUnknown: true}}}) == nil {
 		t.Error("a new rule may come before the range that hides its network")
 	}
 	tenant.rules["g"], tenant.ranges = opens.Rules["g"].Known, prefixesOf([]string{"172.20.0.0/24"})
-	if findLeak(tenant.picture(), []step{{Emptied: []client.GroupID{"g"}}, {Range: &stepRange{From: tenant.ranges[0], ToUnknown: true}}}, asNew) == nil {
+	if findLeak(tenant.picture(), []step{{Emptied: []client.GroupID{"g"}}, {Range: &stepRange{From: tenant.ranges[0], ToUnknown: true}}}) == nil {
 		t.Error("an old rule may outlast the range that hid its network")
 	}
 }

@@ -27,6 +27,8 @@ type common struct {
 	ID types.String `tfsdk:"id"`
 	// Tenant is set by the plan, so that Terraform refuses to apply a saved one elsewhere.
 	Tenant types.String `tfsdk:"tenant"`
+	// ReferencesPin is set by the plan, so that Terraform refuses to apply it if an unknown id was wrongly taken for a new one.
+	ReferencesPin types.Int64 `tfsdk:"references_pin"`
 }
 
 func (c *common) shared() *common { return c }
@@ -154,6 +156,9 @@ func (r *managed[M, P]) Schema(_ context.Context, _ resource.SchemaRequest, out 
 func schemaOf[M any, P model[M]]() schema.Schema {
 	s := P(new(M)).schema()
 	s.Attributes["tenant"] = schema.StringAttribute{Computed: true, Description: "The only tenant that may apply the plan or use the state."}
+	s.Attributes["references_pin"] = schema.Int64Attribute{
+		Computed: true, Description: "A number that stops an apply if a group or a VM that its plan took for a new one is not.",
+	}
 	return s
 }
 
@@ -213,6 +218,9 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	out.RequiresReplace = p.replacing
 	if !out.Plan.Raw.Equal(in.State.Raw) {
 		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root("tenant"), r.tenant)...)
+		report(&out.Diagnostics, "Cannot plan palisade_"+r.name, r.newObjects.notePlanned(&m))
+		P(&m).shared().ReferencesPin = pinReferences[M, P](r.newObjects, &m, was)
+		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root("references_pin"), P(&m).shared().ReferencesPin)...)
 		r.planStep(ctx, c, &m, was, p.replaces)
 	} else {
 		r.judge(ctx, c, was, unchanged, r.unplanned.retract(stepsOf(nil, was, "")))
@@ -225,6 +233,9 @@ func (r *managed[M, P]) planStep(ctx context.Context, c *call, m, was *M, replac
 		return
 	}
 	steps := stepsOf(m, was, replaces)
+	for i := range steps {
+		steps[i].Unpinned = P(m).shared().ReferencesPin.IsUnknown()
+	}
 	if was == nil && replaces == "" {
 		steps = append(steps, r.unplanned.takeTainted(ctx)...)
 	}

@@ -32,7 +32,7 @@ func TestARuleForAnywhereHidesNoLeakToTheAPI(t *testing.T) {
 		{Emptied: []client.GroupID{"g"}, Rules: map[client.GroupID]stepList[client.Rule]{"g": {Known: append(anywhere, ruleOf(callsAPI))}}},
 		{VM: &stepVM{ID: "a", Name: "a", Groups: []client.GroupID{"h"}}},
 	}
-	if found := findLeak(tenant.picture(), steps, asNew); found == nil || !strings.Contains(fmt.Sprint(found), "to service:api") {
+	if found := findLeak(tenant.picture(), steps); found == nil || !strings.Contains(fmt.Sprint(found), "to service:api") {
 		t.Errorf("the search finds %+v", found)
 	}
 }

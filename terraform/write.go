@@ -42,6 +42,9 @@ func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client
 		if inDoubt(err) || client.CodeOf(err) == client.CodeAlreadyApplied {
 			return nil, unanswered + key, err
 		}
+		if err == nil {
+			c.newObjects.noteChange(edits, change.Results)
+		}
 		if client.CodeOf(err) != client.CodeWindowFull || time.Now().After(giveUp) || pause(ctx) != nil {
 			return change, "", err
 		}

@@ -9,15 +9,13 @@
 | A provider is never told that a plan is whole. The steps so far may leak a flow that a later step allows, as when a rule passes from one group to another and a VM joins both. | The resource that finds a leak stays in its plan. Any later step takes the question over, and judges again with all that is then known. The plan fails once the provider has had no other work for 2 s. |
 | A resource that is loaded and not planned within 2 s counts as tainted, and so as destroyed. | Its plan withdraws that step. |
 | A new VM's membership of a policy's group is unsure, and so never counted as allowing a flow at the end. Any first apply of a policy beside any block failed, which an existing test showed at once. | A way of leaking is judged as if its own unsure parts held. Other ways that rest on the same guesses then count too. |
-| Rules that name a new VM's address are unknown, and so counted as ending, while that VM could use them. No order could help, since the VM must come first. | A new VM that only reaches an old one by such a rule gives the warning. |
+| Rules that name a new VM's address are unknown, and so counted as ending, while that VM could use them. No order could help, since the VM must come first. | At first this gave only a warning, which leaked. [It now fails](plans-pin-unknown-ids.md). |
 | `tofu destroy` first plans the configuration, and the steps of both plans were judged together. | A process whose resource is planned again, other than for the same change, belongs to an earlier plan, and its steps are dropped. That serves `tofu test` too. If that plan itself fails, the destroy needs `-refresh=false`. |
-| An unknown id may be that of an old group or VM, though it nearly always is a new one's. | This stays a warning. To fail would refuse most plans that add a group. |
+| An unknown id may be that of an old group or VM, though it nearly always is a new one's. | To fail would refuse most plans that add a group. At first this stayed a warning, which leaked. [The plan now pins its guess](plans-pin-unknown-ids.md). |
 
 The wait can only err towards refusing. It does so if the step that makes the plan harmless depends on the waiting resource, waits for another provider for over 2 s, or has no slot under `-parallelism=1`.
 
 **What still fails, though it may be harmless.** A map of rules with one unknown key is wholly unknown. The leak that was first shown has just that form, a rule narrowed to a new VM's address, so such rules count as having ended for any VM that joins their group. And a provider cannot see `depends_on`. `TestKnownAHarmlessPlanFails` and `TestKnownAHarmlessPlanFailsWithOneSlot` show these, and the wait's errors.
-
-**What still leaks.** Both kinds of plan that only warn can pass a packet that both configurations deny, as `TestKnownAPlanThatLeaksThroughAnUnknownValueOnlyWarns` shows.
 
 **Options that were rejected, by reasoning and without a trial.**
 

@@ -37,7 +37,7 @@ It assumes the worst of a rule that is not known yet, and of the order, since a 
 
 The destroy of a tainted resource is judged too. Terraform does not say which resources are tainted, so the provider counts any that Terraform loads and does not plan within 2 s. Such a plan takes that much longer.
 
-Terraform does not tell a provider what an unknown id refers to. If a leak needs such an id to be that of an existing group or VM, the warning says only that the plan "cannot be checked in full". You can pass over that one if each is the id of a new resource. A reference to a new group's `name` avoids it.
+Terraform does not tell a provider what an unknown id refers to. [The plan pins its guess, or assumes the worst](../decisions/plans-pin-unknown-ids.md).
 
 | step | what it does |
 | --- | --- |
