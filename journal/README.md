@@ -103,6 +103,7 @@ Read these first. The rest of the design follows from them.
 - [Applying tenants in parallel](decisions/parallel-apply.md)
 - [Patience only for hosts that show life](decisions/patience.md)
 - [Placement: zones, spread groups and a large fleet](decisions/placement.md)
+- [A Terraform plan pins its guess at an unknown id](decisions/plans-pin-unknown-ids.md)
 - [Never cutting a guest's power unasked](decisions/power.md)
 - [Public addresses](decisions/public-addresses.md)
 - [One way to pull](decisions/pulls.md)

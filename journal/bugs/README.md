@@ -710,6 +710,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [A block's timed twin hid that its permanent line had gone](terraform/timed-twin-hid-drift.md)
 - [A `tofu test` failed for steps of its earlier plans](terraform/tofu-test-mixed-its-plans.md)
 - [A limit that an interrupted update had added stayed](terraform/unanswered-limit-stayed.md)
+- [A plan that leaked through an unknown value only warned](terraform/unknown-value-leaked.md)
 - [A VM's update failed as a policy deleted the group that it was leaving](terraform/vm-left-a-deleted-group.md)
 
 ## tests
