@@ -83,7 +83,7 @@ bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 
 # The provider is a module of its own. After a change to go.mod, run `go mod tidy` there too.
 test-terraform:
-	go test -C terraform -count 1 ./...
+	go test -C terraform -count 1 -timeout 20m ./...
 
 PLUGINS := $(HOME)/.terraform.d/plugins/palisade.internal/palisade/palisade
 install-terraform:

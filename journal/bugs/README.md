@@ -586,6 +586,7 @@ A page is marked as superseded if the design that it describes has since been re
 - [One damaged file of usage failed a whole restore](restore/damaged-usage-failed-restore.md)
 - [A detachment during a restore's rest left no entry in the trail](restore/detach-in-rest-left-no-record.md)
 - [During a restore's hold, `explain` and the trail called the backup in force](restore/explain-in-force-during-restore.md)
+- [A restore took whole snapshots for deleted, and never looked again](restore/missed-snapshot-never-sought.md)
 - [After a restore, a move detached a floating address that needed no rest](restore/move-detached-with-no-rest.md)
 - [A backup of 0.4.0 let a floating address rest that had never moved](restore/old-backup-rested-unmoved-address.md)
 - [After an old backup was restored, every host's own address rested](restore/own-address-rested-after-restore.md)

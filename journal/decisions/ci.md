@@ -97,3 +97,16 @@ Two runs had failed after local ones had passed, and a third filled its disk. Th
 
 **Not built.** A second, plain build that alone judges the deadlines of those two packages would make the race build's checks weaker, and cost another five minutes. Caching the old releases by commit saves little, since Go's cache has their packages and they build beside the linter.
 Running the mutants' compilers during the build gains nothing, since both fill every core.
+
+One whole run on 32 cores gave these times, in seconds. Other work kept the load between 40 and 220 until the end of the mutants, and took about a quarter of the cores after that.
+
+| stage | time |
+| --- | --- |
+| the lint, beside the build | 208, and 472 |
+| the mutants | 883 |
+| `make test`; its longest packages were `cmd/palisade` and the API's | 736 |
+| the guests with QEMU 7.2, and with QEMU 10 | 452, and 492 |
+| Terraform | 425 |
+| each upgrade, the rolling one, the packages' guides and the ledgers | 101 to 181 |
+
+It failed twice, both times for a change of this release: a mutant no longer compiled, and the test of encodings filled a new field with bytes that are no JSON. No test missed a deadline.

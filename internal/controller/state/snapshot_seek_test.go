@@ -93,3 +93,20 @@ func TestAfterARestoreOnlyTheSnapshotsThatAreLeftAreSoundAndRecoveredFrom(t *tes
 		}
 	}
 }
+
+func TestASnapshotThatARestoreMissedIsSoughtAgainWhenTheRepositoryIsNamed(t *testing.T) {
+	f := snapshotFixture(t)
+	shot := f.takeSnapshot("by-hand")
+	f.restoreAndSettle()
+	f.seekIn(f.shot(shot.Name).Version)
+	for _, copied := range []bool{false, true} {
+		f.must(apply.Command{SetRepository: &apply.SetRepository{Location: f.Repository().Location}})
+		if copied {
+			f.seekIn()
+		} else {
+			f.seekIn(f.shot(shot.Name).Version)
+		}
+		equal(t, "whether it is sound", f.shot(shot.Name).IsSound(), copied)
+		equal(t, "the chores", len(f.AllChores()), 0)
+	}
+}

@@ -76,6 +76,8 @@ func (w *write) setRepository(c *SetRepository) *model.Error {
 	}
 	if moved && !c.Accept {
 		w.seekSnapshots()
+	} else if !c.Accept {
+		w.seekGone()
 	}
 	w.hastenSeeks()
 	w.reassignGuestHosts(w.reassign)

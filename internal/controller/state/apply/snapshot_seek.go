@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state/model"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -47,11 +48,22 @@ func (w *write) noteFound(s *model.DiskSnapshot) {
 	w.putSnapshot(&now)
 }
 
-// noteGone is for one that a restored backup lists in vain. There is no place to copy it from, so it is not sought again.
+// noteGone is for one that a restored backup lists in vain. It is sought again only when the operator names the repository.
 func (w *write) noteGone(s *model.DiskSnapshot) {
 	now := *s
 	now.Presence, now.MaybeLost, now.Problem = model.SnapshotPresent, true, goneSinceBackup
 	w.putSnapshot(&now)
+}
+
+// seekGone follows the operator's naming of the repository, whose copy may not have been complete at the restore.
+func (w *write) seekGone() {
+	gone := slices.DeleteFunc(w.SnapshotsByName(), func(s *model.DiskSnapshot) bool { return s.Problem != goneSinceBackup })
+	if len(gone) > 0 {
+		w.callOffChores()
+	}
+	for _, s := range gone {
+		w.seek(s, model.SnapshotUnchecked)
+	}
 }
 
 // hastenSeeks takes the operator's naming of the repository for word that what it lacked may have been copied.
